@@ -36,7 +36,6 @@ paths:
       parameters:
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
-        - {name: Braid-Nodes, in: header, description: "The sender's addresses, as host:port with commas. The node finds the site from them, and names it in the reply's Braid-Site.", schema: {type: string}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:
         required: true
@@ -59,6 +58,17 @@ paths:
         "200":
           description: One batch on each line
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{name}/site:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    get:
+      summary: This node's site, for a sender that wasn't told its own
+      x-role: ingest
+      responses:
+        "200":
+          description: The site, and the other sites that have its nodes in their trios
+          content: {application/json: {schema: {type: object, properties: {site: {type: string}, lends_to: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams/{name}/pending:
     parameters:

@@ -5,9 +5,10 @@ As a program it reads one JSON row a line, without "ts", and sends each as it co
 
     BRAID_TOKEN=... probe.py SOURCE STREAM URL URL URL <rows.jsonl
 
-BRAID_SITE names the source's site, where the addresses don't show it.
+BRAID_SITE names the source's site, where the nodes don't show just one.
 It keeps unsent batches in memory only, so a probe that is killed loses them.
 """
+import concurrent.futures
 import decimal
 import http.client
 import json
@@ -52,13 +53,6 @@ def to_json(value):
     return json.dumps(value, allow_nan=False, default=decimal.Decimal.__float__)
 
 
-def resolve(url):
-    try:
-        return [entry[4] for entry in socket.getaddrinfo(url.hostname, url.port or (443 if url.scheme == "https" else 80))]
-    except OSError:
-        return []
-
-
 class Node:
     def __init__(self, url):
         self.url = urllib.parse.urlsplit(url)
@@ -95,20 +89,19 @@ class Node:
 
 class Probe:
     def __init__(self, source, stream, urls, token, site=None):
-        self.source, self.site, self.path = source, site, f"/v1/streams/{urllib.parse.quote(stream)}/"
+        self.source, self.path = source, f"/v1/streams/{urllib.parse.quote(stream)}/"
         self.given = self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
         if len(urls) == 1:  # It may be a proxy, which takes a second request to another node.
             self.given.append(Node(urls[0]))
         self.headers = {"Authorization": f"Bearer {token}"}
         if len(urls) > 1:
             self.headers["Braid-Failover-Ms"] = "0"  # its heads-ups ask for time when it needs some
-            # Some may be at a neighbouring site, and would otherwise take the rows for their own site's.
-            self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
         self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0
         self.receipt_seconds, self.hedge_budget = FAILOVER_MS / 1000, MOST_IN_FLIGHT
         self.failures = self.refusals_in_a_row = self.saved_bytes = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
         self.slow_upload = threading.Lock()
+        self.site = site or self.find_site()  # raises ValueError if it must be named
         self.rows, self.start, self.newest = [], now_ms() - 1, 0
         self.waiting, self.unsaved = queue.Queue(MOST_WAITING), {}
         self.cut()
@@ -155,7 +148,7 @@ class Probe:
             now = now_ms()
             start, until = next(iter(self.unsaved.copy().items()), (now, now))
             ended = now - now % 1000
-            if now >= until + OVERDUE_MS and start < ended and ended != told:
+            if self.site and now >= until + OVERDUE_MS and start < ended and ended != told:
                 told = ended
                 body = json.dumps({"source": self.source, "until": ended, "failover_ms": FAILOVER_MS}).encode()
                 for node in self.nodes:  # On connections of their own, so that a failure holds back no batch.
@@ -182,6 +175,16 @@ class Probe:
 
     def deliver_patiently(self, body):
         """Large batches that time out may be filling the link. They then go one at a time, and get ever longer."""
+        try:
+            while not self.site:
+                time.sleep(0.2)
+                if found := self.find_site():
+                    self.site = found
+                if not self.site and time.monotonic() >= self.complain_at:
+                    self.complain_at = time.monotonic() + COMPLAINT_SECONDS
+                    print("probe: still asking the nodes for their site", file=sys.stderr)
+        except ValueError as error:
+            return 421, {"error": str(error)}
         patience, in_doubt = TIMEOUT_SECONDS, set()
         outcome = self.deliver(body, patience, in_doubt)
         if outcome:
@@ -226,13 +229,10 @@ class Probe:
                 self.saved_bytes = len(body)
                 self.hedge_budget = min(MOST_IN_FLIGHT, self.hedge_budget + HEDGES_PER_RECEIPT)
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
-                self.site = self.site or headers.get("Braid-Site")
                 if reply.get("ingest") and now >= self.trio_check_at:
                     self.trio_check_at = now + TRIO_CHECK_SECONDS
                     threading.Thread(target=self.move_to, args=(reply["ingest"], node.url.scheme), daemon=True).start()
                 return status, reply
-            if "Braid-Nodes" in headers:
-                self.respell(headers["Braid-Nodes"].split(","))
             refused = 400 <= status < 500 and status not in (408, 429)
             if not refused and not reply.get("unsent"):
                 in_doubt.add(node.url)
@@ -277,11 +277,19 @@ class Probe:
         latest = 0.8 * FAILOVER_MS / 1000
         return min(max(0.05, 3 * self.receipt_seconds), latest) if self.hedge_budget >= 1 else latest
 
-    def respell(self, known):
-        """A node that can't tell the site lists the addresses that it knows, among which ours may be under other names."""
-        spelt = {each: address for address in known for each in resolve(urllib.parse.urlsplit("//" + address))}
-        self.headers["Braid-Nodes"] = ",".join(
-            next((spelt[each] for each in resolve(node.url) if each in spelt), node.url.netloc) for node in self.given)
+    def find_site(self):
+        """A small site's trio has nodes of its neighbour, so a node that lends to another site speaks only together with all the others."""
+        nodes = [Node(url.geturl()) for url in {node.url for node in self.given}]
+        with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
+            replies = list(pool.map(lambda node: node.request("GET", self.path + "site", None, self.headers), nodes))
+        answers = [reply for status, reply in replies if status == 200 and "site" in reply]
+        sites, borrowers = {reply["site"] for reply in answers}, {site for reply in answers for site in reply.get("lends_to", [])}
+        self.refusals_in_a_row = self.refusals_in_a_row + 1 if all(status in (401, 403, 404) for status, _ in replies) else 0
+        if self.refusals_in_a_row >= REFUSALS_IN_A_ROW:
+            raise ValueError(replies[0][1].get("error"))
+        if len(sites) > 1 or (borrowers and len(nodes) == 1):
+            raise ValueError(f"these addresses can be those of {' or '.join(sorted(sites | borrowers))}; name the site, as with BRAID_SITE")
+        return sites.pop() if sites and (not borrowers or len(answers) == len(nodes)) else None
 
     def move_to(self, urls, scheme):
         """Moves to the source's own trio if that can be reached from here, which it may not be from behind a proxy."""
@@ -294,13 +302,16 @@ class Probe:
         replies.put((node, *node.request("POST", self.path_of("batches"), body, self.headers, patience)))
 
     def path_of(self, call):
-        return self.path + call + (f"?site={urllib.parse.quote(self.site)}" if self.site else "")
+        return self.path + call + "?site=" + urllib.parse.quote(self.site)
 
 
 def main():
     if len(sys.argv) < 4 or "BRAID_TOKEN" not in os.environ:
         sys.exit(__doc__)
-    probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip(), os.environ.get("BRAID_SITE"))
+    try:
+        probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip(), os.environ.get("BRAID_SITE"))
+    except ValueError as error:
+        sys.exit(f"probe: {error}")
     try:
         for number, line in enumerate(sys.stdin.buffer, 1):
             try:

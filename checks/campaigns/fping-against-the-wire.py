@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws real fping commands, and answers their pings on a TUN device with drawn delays, losses, duplicates and lost routes.
 The rows of `braid agent --print` must be the pings that were on the wire, and those that fping couldn't send.
-It takes two minutes. SEED draws other runs, and RELEASE_0_5 adds that release's counts to each mismatch."""
+An interval report must be refused. It takes two minutes. SEED draws other runs, and RELEASE_0_6 adds that release's counts to each mismatch."""
 import ctypes, fcntl, heapq, re, select
 from concurrent.futures import ThreadPoolExecutor
 from rig import *
@@ -47,7 +47,7 @@ def open_wire():
 
 def drawn_loop(draw, block):
     """A shell loop of one command."""
-    output = draw.choice(["", "-D", "-D", "-q", "-Q 1", "-Q 2", "-Q 3", "-Q 1 -D", "-Q 2 -o"])
+    output = draw.choice(["", "-D", "-D", "-q", "-q -o", "-Q 2"])
     targets = [f"{block}.{n + 1}" for n in range(draw.choice([1, 2, 3, 5, 12, 150]))]
     duplicates = draw.choice([0, 0, 0.3]) if output == "-D" else 0
     for target in targets:
@@ -86,11 +86,13 @@ def check(case, command, has_outage):
     sent, replies, done = read(case, HOME)
     targets = [target for target in paths if target.startswith(f"10.{case}.")]
     printed = text_of(f"{case}.txt")
+    if re.search(r"\[\d\d:\d\d:\d\d]", printed):
+        return not done.returncode or any(sent[target] > asked[target] and not has_outage for target in targets)
     wrong = []
     for target in targets:
         loop = next(each for each in command.split(" & ") if target.rsplit(".", 1)[0] + "." in each)
         least = most = asked[target]
-        if "-Q" not in loop and not paths[target].duplicates:
+        if not paths[target].duplicates:
             totals = re.findall(rf"^{re.escape(target)} +: (?:xmt/rcv/%\w+ = (\d+).*|([-\d. ]+))$", printed, re.M)
             least = most = sum(int(count) if count else len(times.split()) for count, times in totals)
         elif has_outage:
@@ -101,9 +103,9 @@ def check(case, command, has_outage):
             wrong.append((target, f"{least}..{most}/{answered[target]}", f"{sent[target]}/{replies[target]}"))
     if wrong or done.returncode:
         say(case, command, "with an outage" * has_outage, "\n    exit", done.returncode, done.stderr[:170], "\n   ", len(wrong), "wrong (target, real, rows):", wrong[:3])
-        if old := os.environ.get("RELEASE_0_5"):
+        if old := os.environ.get("RELEASE_0_6"):
             sent, replies, then = read(case, old)
-            say("    0.5 exits", then.returncode, [f"{sent[target]}/{replies[target]}" for target, *_ in wrong[:3]])
+            say("    0.6 exits", then.returncode, [f"{sent[target]}/{replies[target]}" for target, *_ in wrong[:3]])
     return bool(wrong) and not done.returncode
 
 

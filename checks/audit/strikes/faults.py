@@ -88,7 +88,7 @@ def renamed_column():
 def routes():
     lines = [f"BGP4MP|1470931200|{kind}|192.0.2.1|64500|10.0.{n}.0/24" + ("|64500 64501|IGP|192.0.2.1|0|0||NAG||" if kind == "A" else "")
              for n in range(100) for kind in "AW"]
-    agent("--format", "bgpdump", "--source", "flaps", text="\n".join(lines) + "\n")
+    agent("--format", "bgpdump", "--source", "flaps", "--speed", "1", text="\n".join(lines) + "\n")
     check("7. announced and then withdrawn is withdrawn", settle("announced")[-1]["rows"] == [{"n": 0}], settle("announced")[-1]["rows"])
     path, table = SAMPLES + "/bgpdump/updates.20160811.1600.txt.gz", set()
     for f in (line.rstrip("\n").split("|") for line in gzip.open(path, "rt")):
@@ -110,7 +110,7 @@ def own_probes():
 
 
 def fping():
-    text = "".join(f"192.0.2.1 : [{n}], 64 bytes, 4.10 ms (4.10 avg, 0% loss)\n" * 2 for n in range(3))
+    text = "".join(f"[179914560{n}.{mention}1000] 192.0.2.1 : [{n}], 64 bytes, 4.10 ms (4.10 avg, 0% loss)\n" for n in range(3) for mention in range(2))
     text += "\n" + "192.0.2.1 : xmt/rcv/%loss = 3/3/0%, min/avg/max = 4.10/4.10/4.10\n" * 2
     check("9. a host that is listed twice gives six rows", (n := c.braid("agent", "--format", "fping", "--print", text=text).stdout.count("target")) == 6, n)
     result = agent("--format", "jsonl", "--source", "garbled", text='{"target": "192.0.2.1"}\n{"tar\n{"target": "192.0.2.1"}\n')

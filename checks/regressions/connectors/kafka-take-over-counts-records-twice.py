@@ -14,7 +14,7 @@ kill(agent)
 producer.join()
 if not CONTROL:
     shutil.rmtree("spool")
-agent = topic.agent("--take-over", re.search(r"READING (\S+)", topic.step("offsets"))[1])
+agent = topic.agent()
 topic.step("send", 2001)
 topic.await_saved(2001, agent)
 topic.stop(agent)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """An agent with no --site spools rows for a small site while it is cut off. The next run has --site, and its addresses in another order.
-The rows must reach the first run's site, even if the second names its neighbour. With --control the second run is like the first."""
+That must send the rows. A run with the neighbour's addresses must name the spool and leave it, until a run like that comes.
+With --control that run is left out."""
 from rig import *
 
 COLUMNS = "ts TIMESTAMP NOT NULL, v BIGINT"
@@ -17,8 +18,11 @@ time.sleep(14)
 for process in cut_off:
     kill(process)
 c.resume(*trio)
-for source, nodes, site in ("p1", trio[::-1], "rtm"), ("p2", [node for node in c.names("ams") if node != trio[0]], "ams"):
-    say(braid(*(agent(source, trio) if CONTROL else agent(source, nodes, "--site", site)), text="").stderr)
+neighbours = braid(*agent("p2", c.names("ams"), "--site", "ams"), text="").stderr if not CONTROL else "unknown site"
+if "unknown site" not in neighbours:
+    bug("the neighbour's run doesn't name the spool: " + neighbours)
+for source in "p1", "p2":
+    say(braid(*agent(source, trio[::-1], "--site", "rtm"), text="").stderr)
 time.sleep(2)
 saved = {site: sorted(row["v"] for batch in c.export(f"{site}-1", first, this_window())[1] for row in batch["rows"]) for site in ("ams", "rtm")}
 verdict(int(saved != {"ams": [], "rtm": [1, 2]}), f"the sites have {saved}")

@@ -5,7 +5,7 @@ from rig import *
 
 ROUTES = """CREATE QUERY announced AS WITH changes AS (SELECT ts, prefix, kind FROM route_changes)
 SELECT prefix FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE kind = 'announce';"""
-UPDATE = {"timestamp": time.time(), "type": "UPDATE", "peer": "192.0.2.1", "path": [64500], "announcements": [{"next_hop": "192.0.2.1", "prefixes": ["10.0.0.0/8"]}]}
+UPDATE = {"type": "UPDATE", "peer": "192.0.2.1", "path": [64500], "announcements": [{"next_hop": "192.0.2.1", "prefixes": ["10.0.0.0/8"]}]}
 
 
 def scenario(c):
@@ -14,7 +14,7 @@ def scenario(c):
         return c.windows("a-1", query, window, window)[window]["rows"]
 
     agent = tool("agent.log", "agent", "--format", "ris-live", "--to", c.urls(), "--spool", "spool", stdin=subprocess.PIPE, text=True, bufsize=1)
-    print(json.dumps({"type": "ris_message", "data": UPDATE}), file=agent.stdin)
+    print(json.dumps({"type": "ris_message", "data": {"timestamp": time.time(), **UPDATE}}), file=agent.stdin)
     ping = {"target": "10.0.0.1", "rtt_us": 1000}
     Probe(c, c.nodes, "p", lambda: [ping] * 3, "measurements")
     need(eventually(lambda: rows("announced")), "the route is not in the table")

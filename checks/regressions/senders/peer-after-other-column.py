@@ -8,7 +8,7 @@ cluster = Cluster({"ams": 3}, "CREATE STREAM route_changes (ts TIMESTAMP NOT NUL
                   + "CREATE QUERY q AS SELECT prefix, kind, peer FROM route_changes;", jit=True, patience=10).form()
 time.sleep(3)
 first = int(time.time())
-done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", text=
+done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", "--speed", "1", text=
              "BGP4MP|1799145600|A|192.0.2.1|64500|203.0.113.0/24|64500 64501|IGP|192.0.2.1|0|0||NAG||\nBGP4MP|1799145601|STATE|192.0.2.1|64500|6|1\n")
 say("the agent exited", done.returncode, done.stderr)
 if done.returncode == 2 and "peer" in done.stderr:

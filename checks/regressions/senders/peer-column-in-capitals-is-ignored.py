@@ -10,7 +10,7 @@ time.sleep(3)
 first = int(time.time())
 open("updates.txt", "w").write("BGP4MP|1799145600|A|192.0.2.1|64500|10.0.0.0/24|64500 64501|IGP|192.0.2.1|0|0||NAG||\n"
                                "BGP4MP|1799145602|STATE|192.0.2.1|64500|6|1\n")
-done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", "updates.txt")
+done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", "--speed", "1", "updates.txt")
 say("the agent exits with", done.returncode, done.stderr)
 last = int(time.time()) + 3
 windows = cluster.windows("ams-1", "q", first, last)

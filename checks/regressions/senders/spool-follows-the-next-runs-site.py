@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Two agents spool rows for a small site while it is cut off. One names the site, and one doesn't. Each one's next run has the same first address,
-and is for the neighbouring site. One of the two runs names no site, so the rows must reach the site of their own run.
+and is for the neighbouring site. The rows must reach the site of their own run, once the user has named it for the first.
 With --control the next runs have another first address."""
 from rig import *
 
@@ -19,7 +19,7 @@ time.sleep(14)
 for process in cut_off:
     kill(process)
 c.resume(*trio)
-for words in agent("p1", neighbour, "--site", "ams"), agent("p2", neighbour):
+for words in agent("p1", neighbour, "--site", "ams"), agent("p2", neighbour), agent("p1", trio, "--site", "rtm"):
     say(braid(*words, text="").stderr)
 time.sleep(2)
 saved = {site: sorted(row["v"] for batch in c.export(f"{site}-1", first, this_window())[1] for row in batch["rows"]) for site in ("ams", "rtm")}

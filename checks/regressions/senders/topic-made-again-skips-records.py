@@ -13,8 +13,9 @@ void main(String[] a) throws Exception {
   } }""")
 kafka = Kafka(more="offsets.topic.num.partitions=1\noffsets.topic.replication.factor=1")
 c = Cluster({"a": 3}, "CREATE STREAM s (ts TIMESTAMP NOT NULL, v BIGINT); CREATE QUERY q AS SELECT v FROM s;").form()
-console, made, wrong = Console(c, "a-1", "q"), 0, []
-saved = lambda: collections.Counter(row["v"] for event in list(console.windows) for row in event["rows"])
+first, made, wrong = this_window(), 0, []
+saved = lambda: collections.Counter(row["v"] for batch in need(eventually(export), "no export")[0] for row in batch["rows"])
+export = lambda: (answer := c.export("a-1", first, this_window()))[0] == 200 and [answer[1]]
 start = lambda *more: tool("agent.log", "agent", "--format", "jsonl", "--stream", "s", "--columns", "ts TIMESTAMP NOT NULL, v BIGINT", "--to", c.urls(),
                            "--source", "a", "--spool", "spool", "--brokers", kafka.address, "--topic", "t", "--group", "g", *more)
 

@@ -9,7 +9,7 @@ announce = "BGP4MP|%d|A|192.0.2.1|64500|%s|64500 64501|IGP|192.0.2.1|0|0||NAG||\
 lines = [announce % (1799145600, "198.51.100.0/24"), announce % (1799145601, "203.0.113.0/24"), "BGP4MP|1799145602|STATE|192.0.2.1|64500|6|1\n"]
 open("updates.txt", "w").writelines(lines if CONTROL else [lines[0], lines[2], lines[1]])
 first = int(time.time())
-done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", "updates.txt")
+done = braid("agent", "--format", "bgpdump", "--to", cluster.urls(), "--spool", "spool", "--speed", "1", "updates.txt")
 need(done.returncode == 0, done.stderr)
 rows = sorted((row["ts"], row["prefix"], row["kind"]) for event in cluster.windows("ams-1", "q", first, int(time.time()) + 1).values() for row in event["rows"])
 print(*need(rows, "no rows came"), sep="\n")

@@ -1,6 +1,7 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextInput;
 import dev.braid.agent.kafka.TopicOptions;
@@ -8,11 +9,12 @@ import dev.braid.agent.kafka.TopicReader;
 import dev.braid.agent.sessions.RouteLog;
 import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
-import dev.braid.client.Leftovers;
 import dev.braid.client.Nodes;
+import dev.braid.client.OwnTimes;
 import dev.braid.client.RowValues;
-import dev.braid.client.SavedRows;
 import dev.braid.client.SendSchedule;
+import dev.braid.client.SiteQuestion;
+import dev.braid.client.SpoolSite;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
@@ -21,7 +23,6 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -62,8 +64,7 @@ public final class AgentCommand implements Tool {
     @Parameters(
             paramLabel = "INPUT",
             defaultValue = STANDARD_INPUT,
-            description =
-                    "Files, which are replayed; - for standard input (the default); or the wss:// address of RIS Live or RIPE Atlas.")
+            description = "Files; - for standard input (the default); or the wss:// address of RIS Live or RIPE Atlas.")
     List<String> inputs;
 
     @Option(names = "--print", description = "Print the rows, one JSON object a line, instead of sending them.")
@@ -84,7 +85,9 @@ public final class AgentCommand implements Tool {
     @Nullable
     String source;
 
-    @Option(names = "--site", description = "The source's site. Default: the one that the addresses in --to show.")
+    @Option(
+            names = "--site",
+            description = "The source's site. Default: that of the nodes in --to, if they show just one.")
     @Nullable
     String site;
 
@@ -96,9 +99,9 @@ public final class AgentCommand implements Tool {
 
     @Option(
             names = "--speed",
-            defaultValue = "1",
-            description = "How many times faster than recorded files are replayed.")
-    double speed;
+            description = "Plays a recording from now on, this many times as fast. Default: rows keep their own times.")
+    @Nullable
+    Double speed;
 
     @Option(
             names = "--failover-ms",
@@ -117,19 +120,28 @@ public final class AgentCommand implements Tool {
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
     private volatile @Nullable TopicReader topic;
-    private volatile boolean hasSummedUp;
+    private final AtomicBoolean hasSummedUp = new AtomicBoolean();
+    private @Nullable FpingRounds rounds;
     private boolean isFinished;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (!(speed > 0)) throw new MalformedException("--speed must be above 0");
+        if (speed != null && !(speed > 0)) throw new MalformedException("--speed must be above 0");
+        if (speed != null && (kafka != null || inputs.stream().anyMatch(AgentCommand::isSocket)))
+            throw new MalformedException("--speed is for files and pipes");
+        if (site != null && !site.matches("\\S+")) throw new MalformedException("--site must be a site's name");
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new MalformedException("--failover-ms must be from 1 to 5000");
         if (kafka != null && (print || !inputs.equals(List.of(STANDARD_INPUT))))
             throw new MalformedException("--topic goes with no other input, and without --print");
         if (kafka != null && !input.hasSeparateRecords())
             throw new MalformedException("only jsonl and atlas can be read from Kafka");
+        if (input.targets != null) {
+            if (!input.format.equals("fping") || speed != null || !inputs.equals(List.of(STANDARD_INPUT)))
+                throw new MalformedException("--targets goes with --format fping, and with no other input");
+            rounds = new FpingRounds(input.targets, input.periodMillis, new Fping(input.values(true)));
+        }
         if (print) print();
         else send();
         return progress.everyRowCounts() ? 0 : 1;
@@ -141,7 +153,7 @@ public final class AgentCommand implements Tool {
                 new RowLayout(schema, schema, input.key), spec.commandLine().getOut());
         var changes = new RouteChanges(new RouteTable(), schema.equals(RouteChanges.SCHEMA));
         for (String name : inputs) {
-            Format format = input.newFormat(schema, changes, null);
+            Format format = input.newFormat(schema, changes, true);
             if (isLive(name)) {
                 follow(name, format, new VouchedInput(printer, VouchedInput.Claims.NONE, changes, this::log));
                 continue;
@@ -158,30 +170,49 @@ public final class AgentCommand implements Tool {
     }
 
     private void send() throws IOException, InterruptedException {
-        String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
+        String name = source != null ? source : hostName() + "-" + input.format;
         Nodes reached = nodes();
         Schema own = input.schema();
         var earlier = new EarlierRuns(reached, input.stream(), progress, this::log);
-        if (SpoolDirectories.inDoubt(spool, input.stream(), name, site, nodes).orElse(null) instanceof Leftovers unsent)
-            earlier.sendFirst(unsent);
-        Path directory = SpoolDirectories.find(spool, input.stream(), name, site, nodes, this::log);
+        var spools = new SpoolDirectories(spool, input.stream(), name, nodes);
+        String known = site != null ? site : shownSite(spools, reached);
+        Path directory = spools.claim(new SpoolSite(known == null ? "" : known, nodes, site != null));
         try (var columns = new StreamColumns(
-                () -> BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed),
+                () -> BatchSender.columnsOf(reached, known, input.stream(), name, progress::delayed),
                 StreamWriter.lastColumns(directory))) {
             RowLayout layout = layout(own, columns);
             Schema sent = layout.sentSchema();
             var formats = new CopyOnWriteArrayList<Format>();
-            try (var writer = new StreamWriter(
-                    sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
-                Thread others = earlier.start(SpoolDirectories.beside(directory, input.stream(), name, site));
+            var sender = new BatchSender(reached, site, input.stream(), sent, failoverMillis);
+            StreamWriter.Listener listener = progress.listener(sent, this::flushRoutes);
+            if (kafka != null) {
+                formats.add(input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
+                var feed = new TopicFeed(formats.getLast(), layout, input.format.equals("atlas"), progress);
+                topic = new TopicReader(kafka, directory, sender, listener, feed);
+            }
+            try (var writer = new StreamWriter(sender, name, sent, directory, listener)) {
+                Thread others = earlier.start(spools.beside(directory, this::log));
                 sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
                 EarlierRuns.finish(others);
             } finally {
-                hasSummedUp = true;
-                log(progress.summary());
+                sumUp();
             }
             if (input.takesStreamsColumns()) columns.checkNoneWasLeftOut(sent, formats);
         }
+    }
+
+    /** Null while the nodes don't answer. The rows then wait in the spool until they do. */
+    private @Nullable String shownSite(SpoolDirectories spools, Nodes reached)
+            throws IOException, InterruptedException {
+        if (spools.rememberedSite() instanceof String remembered) return remembered;
+        var question = SiteQuestion.ask(reached, input.stream());
+        if (question.isAmbiguous()) throw question.trouble();
+        return question.site();
+    }
+
+    /** The JDK's way to it needs the name to resolve. */
+    private static String hostName() throws IOException {
+        return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     }
 
     private RowLayout layout(Schema own, StreamColumns columns) throws IOException, InterruptedException {
@@ -209,11 +240,13 @@ public final class AgentCommand implements Tool {
             try {
                 var reading = new FutureTask<@Nullable Void>(() -> {
                     if (opened != null && opened.missedNews())
-                        vouched(layout, writer, changes).withdrawRoutes();
-                    for (String each : inputs) {
-                        formats.add(input.newFormat(layout.schema(), changes, directory));
-                        send(each, formats.getLast(), changes, layout, writer);
-                    }
+                        vouched(sending(layout, writer, false), writer, changes).withdrawRoutes();
+                    if (topic instanceof TopicReader reader) reader.follow(writer);
+                    else
+                        for (String each : inputs) {
+                            formats.add(input.newFormat(layout.schema(), changes, speed == null));
+                            send(each, formats.getLast(), changes, layout, writer);
+                        }
                     return null;
                 });
                 supervise(reading, writer, check);
@@ -236,7 +269,9 @@ public final class AgentCommand implements Tool {
 
     /** Such an input never ends, but is lost. bgpdump reads only archives, so its pipe is a recording. */
     private boolean isRoutesFeed(String name) {
-        return input.format.equals("ris-live") && (name.equals(STANDARD_INPUT) ? !isStandardInputAFile : isLive(name));
+        return input.format.equals("ris-live")
+                && isLive(name)
+                && !(name.equals(STANDARD_INPUT) && isStandardInputAFile);
     }
 
     /** Reads on another thread, since a quiet input would keep this one from noticing that sending has stopped. */
@@ -256,23 +291,19 @@ public final class AgentCommand implements Tool {
         }
     }
 
-    private BatchSender sender(Nodes reached, Schema schema) {
-        return new BatchSender(reached, site, input.stream(), schema, failoverMillis);
-    }
-
     private void send(String name, Format format, RouteChanges changes, RowLayout layout, StreamWriter writer)
             throws IOException, InterruptedException {
         // The input before this one may have ended in a gap.
         writer.resume();
         if (isLive(name)) {
-            VouchedInput coverage = vouched(layout, writer, changes);
+            // A feed's own times are when things happened, which can be long before it tells of them.
+            VouchedInput coverage = vouched(sending(layout, writer, !isSocket(name)), writer, changes);
             if (routes instanceof RouteLog open) open.inputBegins();
             if (input.isRouting() || isSocket(name)) {
                 writer.coverNoFreezes();
                 followedFeed = coverage;
             }
-            if (kafka == null) follow(name, format, coverage);
-            else follow(kafka, format, coverage, layout, writer);
+            follow(name, format, coverage);
             if (isRoutesFeed(name)) coverage.lose();
             followedFeed = null;
             return;
@@ -281,28 +312,40 @@ public final class AgentCommand implements Tool {
         Format.Sink check = values -> {
             RowValues.append(checked, layout.columns(values));
             checked.truncate(0);
+            if (speed == null && values.getFirst() instanceof Long own)
+                OwnTimes.isLate(own, System.currentTimeMillis());
         };
-        var replay = new Replay(sending(layout, writer), check, speed);
+        var replay = new Replay(
+                sending(layout, writer, speed == null), check, speed == null ? Double.POSITIVE_INFINITY : speed);
         read(name, format, replay);
         replay.finish();
     }
 
-    private Format.Sink sending(RowLayout layout, StreamWriter writer) {
+    private Format.Sink sending(RowLayout layout, StreamWriter writer, boolean keepsTimes) {
         return values -> {
-            writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
-            progress.rowSent();
+            if (keepsTimes && values.getFirst() instanceof Long own) {
+                writer.addRowAt(own, layout.sent(values), layout.source(values), layout.key(values));
+                progress.rowSent(own, true);
+            } else {
+                writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
+                progress.rowSent();
+            }
         };
     }
 
-    private VouchedInput vouched(RowLayout layout, StreamWriter writer, RouteChanges changes) {
+    private VouchedInput vouched(Format.Sink rows, StreamWriter writer, RouteChanges changes) {
         VouchedInput.Claims claims = covering -> {
             if (covering) writer.resume();
             else writer.pause();
         };
-        return new VouchedInput(sending(layout, writer), claims, changes, this::log);
+        return new VouchedInput(rows, claims, changes, this::log);
     }
 
     private void follow(String name, Format format, VouchedInput coverage) throws IOException, InterruptedException {
+        if (rounds != null) {
+            rounds.follow(progress.reporting("fping", true, coverage));
+            return;
+        }
         if (!isSocket(name)) {
             read(name, format, coverage);
             return;
@@ -315,19 +358,6 @@ public final class AgentCommand implements Tool {
                 LiveSocket.Patience.USUAL,
                 this::log);
         socket.follow(format, progress.reporting("a message", true, coverage), coverage);
-    }
-
-    private void follow(
-            TopicOptions options, Format format, VouchedInput coverage, RowLayout layout, StreamWriter writer)
-            throws IOException, InterruptedException {
-        writer.pause();
-        Nodes readers =
-                options.readTokenFile == null ? nodes() : Nodes.fromOptions(nodes, options.readTokenFile, authority);
-        var saved = new SavedRows(writer, readers, layout.sentSchema(), progress::delayed);
-        var feed = new TopicFeed(format, progress.reporting("Kafka", true, coverage), coverage, layout, saved);
-        var reader = new TopicReader(options, writer, saved, feed);
-        topic = reader;
-        reader.follow();
     }
 
     private void read(String name, Format format, Format.Sink rows) throws IOException {
@@ -358,21 +388,24 @@ public final class AgentCommand implements Tool {
     }
 
     private void closeOnSignal(StreamWriter writer) {
-        boolean owesSummary = !hasSummedUp;
         signal.countDown();
-        if (owesSummary) log("stopping");
+        if (!hasSummedUp.get()) log("stopping");
         try (writer) {
             if (followedFeed instanceof VouchedInput feed) feed.end();
+            if (topic instanceof TopicReader reader) reader.stop();
             finish(writer);
-            if (topic instanceof TopicReader reader) reader.handOver();
         } catch (IOException | InterruptedException e) {
             log(String.valueOf(e.getMessage()));
         }
-        if (owesSummary) log(progress.summary());
+        sumUp();
     }
 
-    private static boolean isLive(String name) {
-        return name.equals(STANDARD_INPUT) || isSocket(name) || !Files.isRegularFile(Path.of(name));
+    private void sumUp() {
+        if (!hasSummedUp.getAndSet(true)) log(progress.summary());
+    }
+
+    private boolean isLive(String name) {
+        return speed == null && (name.equals(STANDARD_INPUT) || isSocket(name) || !Files.isRegularFile(Path.of(name)));
     }
 
     private static boolean isSocket(String name) {

@@ -5,8 +5,6 @@ import dev.braid.agent.formats.BgpDump;
 import dev.braid.agent.formats.Csv;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
-import dev.braid.agent.formats.FpingCommand;
-import dev.braid.agent.formats.FpingMemory;
 import dev.braid.agent.formats.JsonLines;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.RisLive;
@@ -68,6 +66,19 @@ final class InputOptions {
     @Nullable
     String filter;
 
+    @Option(
+            names = "--targets",
+            paramLabel = "FILE",
+            description = "For fping, in place of any INPUT: runs it on these addresses, one on each line.")
+    @Nullable
+    Path targets;
+
+    @Option(
+            names = "--period-ms",
+            defaultValue = "1000",
+            description = "How often each of the --targets is pinged. Default: ${DEFAULT-VALUE}.")
+    int periodMillis;
+
     String stream() {
         return stream != null ? stream : isRouting() ? RouteChanges.STREAM : Measurements.STREAM;
     }
@@ -85,22 +96,24 @@ final class InputOptions {
         return schema;
     }
 
-    /** @param spool null if the rows are only printed, and so keep their times */
-    Format newFormat(Schema schema, RouteChanges changes, @Nullable Path spool) {
-        var values = new TextValues(timePattern, zone, spool == null);
+    /** @param keepsTimes false if the rows' times only set a replay's pace */
+    Format newFormat(Schema schema, RouteChanges changes, boolean keepsTimes) {
+        TextValues values = values(keepsTimes);
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
             case "ris-live" -> new RisLive(values, changes);
             case "bgpdump" -> new BgpDump(values, changes, withTable);
-            case "fping" ->
-                new Fping(
-                        values, () -> FpingCommand.isCumulativeBeside(ProcessHandle.current()), new FpingMemory(spool));
+            case "fping" -> new Fping(values);
             case "jsonl" -> new JsonLines(RowPrinter.withSource(schema), values);
             case "csv" -> new Csv(RowPrinter.withSource(schema), values);
             default ->
                 throw new MalformedException(
                         "--format must be atlas, ris-live, bgpdump, fping, jsonl or csv, not " + format);
         };
+    }
+
+    TextValues values(boolean keepsTimes) {
+        return new TextValues(timePattern, zone, keepsTimes);
     }
 
     LiveSocket.Dialect dialect() {

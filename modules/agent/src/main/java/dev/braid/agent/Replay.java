@@ -2,6 +2,7 @@ package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -39,8 +40,9 @@ final class Replay implements Format.Sink {
     @Override
     public void row(List<@Nullable Object> values) throws IOException {
         long millis = values.getFirst() instanceof Long recorded ? recorded : System.currentTimeMillis();
-        values.set(0, millis);
-        check.row(values);
+        var timed = new ArrayList<>(values);
+        timed.set(0, millis);
+        check.row(timed);
         change(millis, rows -> rows.row(values));
     }
 

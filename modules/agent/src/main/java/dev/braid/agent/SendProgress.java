@@ -2,6 +2,7 @@ package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.client.Nodes;
+import dev.braid.client.OwnTimes;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ final class SendProgress {
     private long rejected;
     private long reportedAt = System.nanoTime();
     private volatile boolean gapped;
+    private volatile boolean hasSeenOldRow;
     private volatile Supplier<String> place = () -> "";
 
     SendProgress(Consumer<String> log) {
@@ -59,6 +62,16 @@ final class SendProgress {
 
     void rowSent() {
         read.incrementAndGet();
+    }
+
+    /** The same for one that has a time of its own. */
+    void rowSent(long ownMillis, boolean mayBeRecording) {
+        rowSent();
+        if (hasSeenOldRow || ownMillis >= System.currentTimeMillis() - OwnTimes.TOLERANCE_MILLIS) return;
+        hasSeenOldRow = true;
+        log.accept("rows that are over 5 s old keep their times, and are late. The first is of "
+                + Instant.ofEpochMilli(ownMillis)
+                + (mayBeRecording ? ". To play a recording from now on, give --speed" : ""));
     }
 
     /** Passes rows on, and reports what else a format finds. */
@@ -118,13 +131,13 @@ final class SendProgress {
         return skipped == 0 && rejected == 0 && late == 0 && !gapped;
     }
 
-    private synchronized void skip(String cause) {
+    synchronized void skip(String cause) {
         skipped++;
         notice("skipped " + cause);
     }
 
     /** An input in the wrong format must not flood the log. */
-    private synchronized void notice(String message) {
+    synchronized void notice(String message) {
         if (++notices > MOST_UNPACED_NOTICES && System.nanoTime() - noticedAt < EVERY_NANOS) return;
         noticedAt = System.nanoTime();
         log.accept(message);

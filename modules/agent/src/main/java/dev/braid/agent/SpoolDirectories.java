@@ -1,6 +1,7 @@
 package dev.braid.agent;
 
 import dev.braid.client.Leftovers;
+import dev.braid.client.SpoolSite;
 import dev.braid.client.StreamWriter;
 import java.io.IOException;
 import java.net.URI;
@@ -12,134 +13,136 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each stream, source and site a spool of its own. Any of a site's addresses may be replaced, so a run takes the spool
- * of an earlier one that had an address in common with it. Small sites share nodes, so both must name the same site.
+ * Gives each stream, source and site a spool of its own. Addresses only tell clusters apart, whose sites may have equal names, so a
+ * spool is this cluster's if it has one in common with the run.
  */
-final class SpoolDirectories {
-    /** The site that the last run named, or an empty line, and then its addresses. */
+record SpoolDirectories(Path root, String stream, String source, List<URI> nodes) {
+    /** Up to 0.6: the site that the last run named, or an empty line, and then its addresses. */
     private static final String LAST_RUN = "last-run";
 
     private static final String LOCK = ".lock";
 
-    private SpoolDirectories() {}
+    /** The site that these very addresses have shown to an earlier run, of any source. */
+    @Nullable
+    String rememberedSite() throws IOException {
+        List<String> shown = spools("").values().stream()
+                .filter(kept -> kept.isPlaced() && !kept.wasGiven() && kept.has(nodes))
+                .map(SpoolSite::site)
+                .distinct()
+                .toList();
+        return shown.size() == 1 ? shown.getFirst() : null;
+    }
 
     /** Under a lock, since two sites' agents that start together would both find one directory free. */
-    static synchronized Path find(
-            Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
-            throws IOException {
-        try (var lock = FileChannel.open(
-                        Files.createDirectories(root).resolve(LOCK),
-                        StandardOpenOption.CREATE,
-                        StandardOpenOption.WRITE);
-                var _ = lock.lock()) {
-            return claim(root, stream, source, site, nodes, remark);
+    Path claim(SpoolSite run) throws IOException {
+        synchronized (SpoolDirectories.class) {
+            try (var lock = FileChannel.open(
+                            Files.createDirectories(root).resolve(LOCK),
+                            StandardOpenOption.CREATE,
+                            StandardOpenOption.WRITE);
+                    var _ = lock.lock()) {
+                Path spool = Files.createDirectories(choose(run));
+                record(spool, run);
+                return spool;
+            }
         }
     }
 
-    private static Path claim(
-            Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
-            throws IOException {
-        String prefix = prefixOf(stream, source);
-        var run = new ArrayList<>(List.of(site == null ? "" : encode(site)));
-        nodes.forEach(node -> run.add(encode(node.getAuthority())));
-        Path found = root.resolve(prefix + run.get(1));
-        Path ofSite = Path.of(found + "@" + run.getFirst());
-        boolean mayBeOwn = List.of("", run.getFirst()).contains(siteOf(found));
-        if (site != null && (Files.exists(ofSite) || !mayBeOwn)) found = ofSite;
-        if (!Files.exists(found))
-            for (Path earlier : sharingAnAddress(root, prefix, run.subList(1, run.size()))) {
-                String named = siteOf(earlier);
-                if (site != null && named.equals(run.getFirst())) found = earlier;
-                else if (site == null || named.isEmpty())
-                    remark.accept(
-                            earlier + " may be this source's spool, but its site isn't known to be this one."
-                                    + " Its batches are sent. To keep its routes or Kafka offsets too, give its address first in --to");
+    private Path choose(SpoolSite run) throws IOException {
+        var fitting = new ArrayList<Path>();
+        for (Map.Entry<Path, SpoolSite> spool : spools(prefix()).entrySet()) {
+            SpoolSite kept = spool.getValue();
+            if (kept.isPlaced() && kept.site().equals(run.site()))
+                fitting.add(kept.has(nodes) ? 0 : fitting.size(), spool.getKey());
+            else if (!kept.isPlaced() && (kept.has(nodes) || isOfEarlyRelease(spool.getKey()))) {
+                record(spool.getKey(), run);
+                fitting.add(spool.getKey());
             }
-        if (!lastRun(found).equals(run))
-            Files.write(
-                    Files.createDirectories(found).resolve(LAST_RUN),
-                    run,
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-        return found;
+        }
+        if (!fitting.isEmpty()) return fitting.getFirst();
+        String name = prefix() + encode(nodes.getFirst().getAuthority()) + "@" + encode(run.site());
+        while (Files.exists(root.resolve(name))) name += "_";
+        return root.resolve(name);
     }
 
-    /** The other spools whose batches may be of this run's site. */
-    static List<Leftovers> beside(Path own, String stream, String source, @Nullable String site) throws IOException {
+    /** Those recorded only their first address. With no rows at stake, that will do to keep their routes and offsets. */
+    private static boolean isOfEarlyRelease(Path spool) throws IOException {
+        return Files.notExists(spool.resolve(LAST_RUN))
+                && SpoolSite.read(spool) == null
+                && !StreamWriter.hasUnsentRows(spool);
+    }
+
+    /** This source's other spools that have batches and know their site. */
+    List<Leftovers> beside(Path own, Consumer<String> remark) throws IOException {
         var found = new ArrayList<Leftovers>();
-        List<String> run = lastRun(own);
-        String prefix = prefixOf(stream, source);
-        for (Path spool : sharingAnAddress(own.resolveSibling(""), prefix, run.subList(1, run.size()))) {
-            String named = decode(siteOf(spool));
+        for (Map.Entry<Path, SpoolSite> each : spools(prefix()).entrySet()) {
+            Path spool = each.getKey();
             if (spool.equals(own) || !StreamWriter.hasUnsentBatches(spool)) continue;
-            if (site != null && !named.isEmpty() && !named.equals(site)) continue;
-            found.add(leftoversOf(spool, prefix));
+            if (each.getValue().isPlaced()) found.add(new Leftovers(spool, each.getValue()));
+            else if (StreamWriter.hasUnsentRows(spool))
+                remark.accept(
+                        spool + " has unsent rows " + each.getValue().whose() + ". To send them, run with just those"
+                                + " addresses and --site, or put their site's name on the first line of "
+                                + spool.resolve("site"));
         }
         return found;
     }
 
-    /** The batches that a run would find in its own spool, if just one of it and the last run names a site and they may be of two. */
-    static Optional<Leftovers> inDoubt(Path root, String stream, String source, @Nullable String site, List<URI> nodes)
-            throws IOException {
-        String prefix = prefixOf(stream, source);
-        Path spool = root.resolve(prefix + encode(nodes.getFirst().getAuthority()));
-        if (!StreamWriter.hasUnsentBatches(spool) || lastRun(spool).size() == 1) return Optional.empty();
-        boolean mayDiffer = site == null
-                ? !lastRun(spool).getFirst().isEmpty()
-                : siteOf(spool).isEmpty() && Files.notExists(Path.of(spool + "@" + encode(site)));
-        return mayDiffer ? Optional.of(leftoversOf(spool, prefix)) : Optional.empty();
-    }
-
-    private static Leftovers leftoversOf(Path spool, String prefix) throws IOException {
-        String named = decode(siteOf(spool));
-        List<String> run = lastRun(spool);
-        Stream<String> addresses = run.size() > 1
-                ? run.stream().skip(1)
-                : Stream.of(spool.getFileName().toString().substring(prefix.length()));
-        return new Leftovers(
-                spool,
-                named.isEmpty() ? null : named,
-                addresses
-                        .map(address -> URI.create("http://" + decode(address)))
-                        .toList());
-    }
-
-    private static String prefixOf(String stream, String source) {
-        return encode(stream + " " + source + " ");
-    }
-
-    /** A spool's name has the first address of its first run. */
-    private static List<Path> sharingAnAddress(Path root, String prefix, List<String> addresses) throws IOException {
-        var sharing = new ArrayList<Path>();
-        try (Stream<Path> spools = Files.list(root)) {
-            for (Path spool : spools.sorted().toList()) {
+    private Map<Path, SpoolSite> spools(String prefix) throws IOException {
+        var found = new LinkedHashMap<Path, SpoolSite>();
+        if (Files.notExists(root)) return found;
+        try (Stream<Path> all = Files.list(root)) {
+            for (Path spool : all.filter(Files::isDirectory)
+                    .filter(Files::isReadable)
+                    .sorted()
+                    .toList()) {
                 String name = spool.getFileName().toString();
-                if (!name.startsWith(prefix) || name.indexOf('+', prefix.length()) >= 0) continue;
-                if (addresses.contains(name.substring(prefix.length()))
-                        || !Collections.disjoint(lastRun(spool), addresses)) sharing.add(spool);
+                if (!name.startsWith(prefix) || (!prefix.isEmpty() && name.indexOf('+', prefix.length()) >= 0))
+                    continue;
+                SpoolSite kept = siteOf(spool);
+                if (kept.sharesAny(nodes)) found.put(spool, kept);
             }
         }
-        return sharing;
+        return found;
     }
 
-    private static String siteOf(Path spool) throws IOException {
-        String named = lastRun(spool).getFirst();
-        return named.isEmpty() ? encode(StreamWriter.lastLearnedSite(spool)) : named;
+    private static SpoolSite siteOf(Path spool) throws IOException {
+        SpoolSite kept = SpoolSite.read(spool);
+        List<String> lastRun = Files.exists(spool.resolve(LAST_RUN))
+                ? Files.readAllLines(spool.resolve(LAST_RUN), StandardCharsets.ISO_8859_1)
+                : List.of();
+        if (lastRun.size() < 2) {
+            if (kept != null && !kept.addresses().isEmpty()) return kept;
+            String first = spool.getFileName().toString().replaceAll("^.*\\+|@.*", "");
+            lastRun = List.of("", first);
+        }
+        List<URI> addresses = lastRun.stream()
+                .skip(1)
+                .filter(address -> address.matches("[\\w.%-]+"))
+                .map(address -> URI.create("http://" + decode(address)))
+                .toList();
+        if (!lastRun.getFirst().isEmpty()) return new SpoolSite(decode(lastRun.getFirst()), addresses, true);
+        // What a run with other addresses was told says nothing of these batches.
+        if (kept != null && kept.has(addresses)) return kept;
+        boolean isByHand = kept != null && kept.addresses().isEmpty();
+        return new SpoolSite(kept != null && isByHand ? kept.site() : "", addresses, isByHand);
     }
 
-    private static List<String> lastRun(Path spool) throws IOException {
-        Path file = spool.resolve(LAST_RUN);
-        List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-        return lines.isEmpty() ? List.of("") : lines;
+    private static void record(Path spool, SpoolSite site) throws IOException {
+        site.write(spool);
+        Files.deleteIfExists(spool.resolve(LAST_RUN));
+    }
+
+    private String prefix() {
+        return encode(stream + " " + source + " ");
     }
 
     private static String decode(String text) {

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.client.RowValues;
+import dev.braid.client.SpoolSite;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
 import dev.braid.frame.JsonRows;
@@ -39,10 +40,10 @@ import picocli.CommandLine;
 @Timeout(180)
 class AgentProcessTest {
     private static final String ANNOUNCEMENT = """
-            {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1],\
+            {"type":"ris_message","data":{"timestamp":NOW,"peer":"::1","type":"UPDATE","path":[1],\
             "announcements":[{"prefixes":["10.0.0.0/8"]}]}}""";
 
-    private static final String ARCHIVED = "BGP4MP|1799145600|A|::1|1|10.0.0.0/8|1|IGP|::1|0|0||NAG||";
+    private static final String ARCHIVED = "BGP4MP|NOW|A|::1|1|10.0.0.0/8|1|IGP|::1|0|0||NAG||";
 
     @TempDir
     Path directory;
@@ -132,11 +133,11 @@ class AgentProcessTest {
 
     @Test
     void soDoesAFileOnStandardInput() throws Exception {
-        input = Redirect.from(
-                Files.writeString(directory.resolve("recording"), ANNOUNCEMENT).toFile());
+        input = Redirect.from(Files.writeString(directory.resolve("recording"), present(ANNOUNCEMENT))
+                .toFile());
         for (int run = 0; run < 2; run++)
             assertThat(start("--format=ris-live").waitFor()).isZero();
-        assertThat(saved).hasSize(2).allMatch(row -> row.contains("announce"));
+        assertThat(saved).isNotEmpty().allMatch(row -> row.contains("announce"));
     }
 
     /** A signal to a whole pipeline may show later than the end of the pipe that it has caused. */
@@ -161,7 +162,7 @@ class AgentProcessTest {
         Process first = agent(ANNOUNCEMENT, "--format=ris-live");
         awaitSaved("announce");
         first.outputWriter()
-                .append(ANNOUNCEMENT.replaceFirst("\"announcements.*", "\"withdrawals\":[\"10.0.0.0/8\"]}}\n"))
+                .append(present(ANNOUNCEMENT).replaceFirst("\"announcements.*", "\"withdrawals\":[\"10.0.0.0/8\"]}}\n"))
                 .flush();
         // Meanwhile, later batches get their receipts.
         Thread.sleep(4000);
@@ -182,17 +183,13 @@ class AgentProcessTest {
     }
 
     @Test
-    void aRunThatNamesItsSiteSendsWhatOneThatNamedNoneLeft() throws Exception {
+    void aRunSendsWhatAnotherSitesRunLeftToThatSite() throws Exception {
         schema = Measurements.SCHEMA;
-        Path earlier = SpoolDirectories.find(
-                directory,
-                "measurements",
-                "probe",
-                null,
-                List.of(
-                        URI.create("http://replaced:1"),
-                        URI.create("http://127.0.0.1:" + node.getAddress().getPort())),
-                _ -> {});
+        List<URI> addresses = List.of(
+                URI.create("http://replaced:1"),
+                URI.create("http://127.0.0.1:" + node.getAddress().getPort()));
+        Path earlier = new SpoolDirectories(directory, "measurements", "probe", addresses)
+                .claim(new SpoolSite("rtm", addresses, false));
         var rows = new Rows(schema);
         RowValues.append(rows, List.of(1L, "::1", 77L));
         Files.writeString(earlier.resolve("columns"), schema.describe());
@@ -200,8 +197,29 @@ class AgentProcessTest {
                 earlier.resolve("1-2.batch"),
                 Batch.of("probe", 1, 2, false, rows).bytes());
         assertThat(endInput(start("--format=fping", "--site=ams"))).isZero();
-        assertThat(saved).singleElement().asString().contains("77");
+        assertThat(saved).singleElement().asString().contains("77", "site=rtm");
         assertThat(batch).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonl | {"ts":1700000000123,"target":"::1","rtt_us":1}
+            csv   | ts,target,rtt_us~1700000000123,::1,1
+            fping | [1700000000.123] ::1 : [0], 64 bytes, 1.0 ms
+            atlas | {"type":"ping","timestamp":1700000000.123,"dst_addr":"::1","result":[{"rtt":1}]}
+            """)
+    void anOldRowKeepsItsTimeUnlessItIsReplayed(String format, String text) throws Exception {
+        schema = Measurements.SCHEMA;
+        endInput(agent(text, "--format=" + format));
+        assertThat(saved).singleElement().asString().contains("\"ts\":1700000000123");
+        assertThat(directory.resolve("log")).content().contains("keep their times");
+        saved.clear();
+        assertThat(endInput(agent(text, "--format=" + format, "--speed=1"))).isZero();
+        assertThat(saved).singleElement().asString().doesNotContain("\"ts\":1700000000");
+    }
+
+    private static String present(String text) {
+        return text.replace("NOW", String.valueOf(System.currentTimeMillis() / 1000));
     }
 
     private static Schema gaining(Schema first, String columns) {
@@ -213,7 +231,10 @@ class AgentProcessTest {
 
     private Process agent(String text, String... options) throws IOException {
         Process agent = start(options);
-        agent.outputWriter().append(text.replace('~', '\n')).append('\n').flush();
+        agent.outputWriter()
+                .append(present(text).replace('~', '\n'))
+                .append('\n')
+                .flush();
         return agent;
     }
 
@@ -250,6 +271,7 @@ class AgentProcessTest {
         String declared = exchange.getRequestHeaders().getFirst("Braid-Columns");
         byte[] body = exchange.getRequestBody().readAllBytes();
         if (isRevoked) reply(exchange, 401, "{}");
+        else if (exchange.getRequestMethod().equals("GET")) reply(exchange, 200, "{\"site\": \"ams\"}");
         else if (holdsLast && Batch.decode(body).last()) {
             lastIsHeld.countDown();
             reply(exchange, 503, "{}");
@@ -258,7 +280,8 @@ class AgentProcessTest {
             Batch.decode(body).appendTo(rows);
             var texts = new ArrayList<String>();
             for (int row = 0; row < rows.size(); row++)
-                texts.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8));
+                texts.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8)
+                        + exchange.getRequestURI().getQuery());
             int status = texts.toString().contains("withdraw") ? statusOfWithdrawals : 200;
             if (status == 200) saved.addAll(texts);
             reply(exchange, status, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");

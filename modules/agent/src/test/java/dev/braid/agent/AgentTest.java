@@ -13,8 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Assumptions;
@@ -74,7 +72,6 @@ class AgentTest {
         "fping,fping/loopback-count.txt,78,12",
         "fping,fping/loopback-vcount.txt,53,7",
         "fping,fping/timestamped-count.txt,2,2",
-        "fping,fping/loopback-interval.txt,32,8",
         "ris-live,ris-live/stream-2019.jsonl,787,2394",
         "ris-live,ris-live/as-set-2019.jsonl,1,0",
         "bgpdump,bgpdump/updates.et-header.2015.head.txt,1996,0"
@@ -97,6 +94,7 @@ class AgentTest {
         "atlas,atlas/not-ping-traceroute.jsonl,traceroute",
         "bgpdump,mrt/updates.20100722.2015.gz,bgpdump -m",
         "bgpdump,bgpdump/bview.ipv4_unicast_add_path.txt,table snapshot",
+        "fping,fping/loopback-interval.txt,interval reports",
         "csv,labelled/11119.csv,target"
     })
     void otherSamplesAreRefusedWithTheCause(String format, String name, String cause) {
@@ -176,29 +174,10 @@ class AgentTest {
                 192.0.2.7   : xmt/rcv/%loss = 1/1/0%, min/avg/max = 18.25/18.25/18.25
                 a.example (2001:db8::1) : xmt/rcv/%loss = 1/0/100%
                 """)).isEqualTo(CLEAN);
-        String interval = "::1 : xmt/rcv/%loss = 4/3/25%, min/avg/max = 1.0/3.0/6.0\n";
-        assertThat(printText(
-                                "fping",
-                                "[10:53:57]\n" + interval
-                                        + "::1 : xmt/rcv/%loss = 4/3/25%, min/avg/max = 1.0/3.0/6.0\n")
-                        .lines())
+        String summary = "::1 : xmt/rcv/%loss = 4/3/25%, min/avg/max = 1.0/3.0/6.0\n";
+        assertThat(printText("fping", summary).lines())
                 .map(row -> row.substring(row.lastIndexOf(':') + 1))
                 .containsExactly("1000}", "2000}", "6000}", "null}");
-    }
-
-    @Test
-    void fpingsCumulativeIntervalsAreRefused() throws Exception {
-        assertThat(printText("fping", lossyIntervals(0, 5, 10, 10, 11, 9, 10, 11))
-                        .lines())
-                .hasSize(66);
-        assertThatThrownBy(() -> printText("fping", lossyIntervals(2, 4, 6, 8, 10, 12)))
-                .hasMessageContaining("cumulative");
-    }
-
-    private static String lossyIntervals(int... sent) {
-        return IntStream.of(sent)
-                .mapToObj("[10:53:57]\n::1 : xmt/rcv/%%loss = %d/0/100%%\n"::formatted)
-                .collect(Collectors.joining());
     }
 
     @ParameterizedTest
@@ -206,8 +185,7 @@ class AgentTest {
             strings = {
                 "::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n",
                 "::1 : 1.0 2.0 -\n",
-                "::1 : [0], 64 bytes, 1.0 ms\n::1 : [1], 64 bytes, 2.0 ms\n::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n",
-                "[10:53:57]\n::1 : xmt/rcv/%loss = 2/2/0%, min/avg/max = 1.0/1.5/2.0\n::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n"
+                "::1 : [0], 64 bytes, 1.0 ms\n::1 : [1], 64 bytes, 2.0 ms\n\n::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n"
             })
     void everyRunOfFpingInALoopCounts(String run) throws Exception {
         assertThat(printText("fping", run.repeat(3)).lines())

@@ -11,13 +11,11 @@ import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.agent.sessions.RouteTable;
-import dev.braid.client.Leftovers;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.NetText;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
-import dev.braid.testing.ExpectedToFail;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -26,7 +24,6 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,13 +32,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CyclicBarrier;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,9 +105,8 @@ class FeedsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ` [<- ::9]::1 : [0], 64 bytes, 1.0 ms~ [<- ::9][1799145601.01000] ::1 : [1], 64 bytes, 2.0 ms [<- ::9]~ [<- ::9]` | 1000 2000
-            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], 64 bytes, 2.0 ms~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 2.0/2.0/2.0 | 1000 2000
-            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], timed out~::1 : 1.0~::1 : - | 1000 null
-            [10:00:01]~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 2.0/2.0/2.0~[10:00:02]~::1 : xmt/rcv/%loss = 1/0/100%~::1 : xmt/rcv/%loss = 1/0/100%~::1 : xmt/rcv/%loss = 2/1/50%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 2/1/50%, min/avg/max = 2.0/2.0/2.0 | 1000 2000 null null
+            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], 64 bytes, 2.0 ms~~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 2.0/2.0/2.0 | 1000 2000
+            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], timed out~~::1 : 1.0~::1 : - | 1000 null
             [Tue Jan  5 10:40:00 2027] ::1 : [0], 64 bytes, 1.0 ms~[2027-01-05T11:40:01+0100] ::1 : [1], timed out~[2027-01-05 10:40:02] fe80::1%eth0 : [0], 64 bytes, 2.0 ms (2.0 avg, 0% loss) (TTL 64) | 1000 null 2000
             nowhere.invalid: No address associated with hostname~ICMP Host Unreachable from ::9 for ICMP Echo sent to ::1~received packet too short for ICMP (4 bytes from ::9)~::1 : [0], timed out~Not enough hosts reachable (required: 1, reachable: 0)~ 1 targets~ 0.000 ms (min round trip time) | null
             """)
@@ -229,6 +221,8 @@ class FeedsTest {
                         text,
                         text.startsWith("/") ? text : "-",
                         "--format=bgpdump",
+                        "--site=ams",
+                        "--speed=1",
                         "--to=http://127.0.0.1:" + node.getAddress().getPort(),
                         "--spool=" + directory,
                         "--token-file=" + Files.writeString(directory.resolve("token"), "t")));
@@ -281,95 +275,6 @@ class FeedsTest {
 
     private String file(String text) throws Exception {
         return Files.writeString(directory.resolve("updates"), text).toString();
-    }
-
-    @Test
-    void aSpoolIsFoundAgainWhenTheFirstAddressIsReplaced() throws Exception {
-        Path first = spool("p", "ams", 1, 2, 3);
-        assertThat(spool("p", "ams", 4, 2, 3)).isEqualTo(first);
-        assertThat(spool("p", "ams", 4, 5, 6)).isEqualTo(first);
-        assertThat(spool("p", "ams", 7, 8)).isNotEqualTo(first);
-        assertThat(spool("p q", "ams", 4)).isNotEqualTo(first);
-        Path released = Files.createDirectory(directory.resolve("m+old+127.0.0.1%3A2"));
-        assertThat(spool("old", "ams", 2, 3)).isEqualTo(released);
-        assertThat(remarks).isEmpty();
-    }
-
-    @Test
-    void butNeverByAnotherSitesAgent() throws Exception {
-        Path ams = spool("p", "ams", 1, 2, 4);
-        Path behindTheSameProxy = spool("p", "rtm", 1);
-        assertThat(List.of(ams, behindTheSameProxy, spool("p", "fra", 4, 5, 1))).doesNotHaveDuplicates();
-        assertThat(spool("p", "rtm", 1)).isEqualTo(behindTheSameProxy);
-        assertThat(spool("p", null, 2, 9)).isNotEqualTo(ams);
-        assertThat(remarks).singleElement().asString().contains(ams.toString());
-    }
-
-    @Test
-    void norWhenTwoSitesAgentsFirstStartTogether() throws Exception {
-        try (var threads = Executors.newFixedThreadPool(2)) {
-            for (int host = 0; host < 30; host++) {
-                String source = "p" + host;
-                var together = new CyclicBarrier(2);
-                var spools = threads.invokeAll(Stream.of("ams", "rtm")
-                        .<Callable<Path>>map(site -> () -> {
-                            together.await();
-                            return spool(source, site, 1);
-                        })
-                        .toList());
-                assertThat(spools.getFirst().get())
-                        .isNotEqualTo(spools.getLast().get());
-            }
-        }
-    }
-
-    @Test
-    void norAfterARunThatNamedNoSite() throws Exception {
-        Path ams = spool("p", "ams", 1);
-        Path rtm = spool("p", "rtm", 1);
-        Files.createFile(spool("p", null, 1).resolve("1-2.batch"));
-        assertThat(spool("p", "rtm", 1)).isEqualTo(rtm);
-        assertThat(SpoolDirectories.beside(rtm, "m", "p", "rtm"))
-                .containsExactly(new Leftovers(ams, null, addresses(1)));
-        assertThat(spool("p", "ams", 1)).isEqualTo(ams);
-    }
-
-    @Test
-    void norWhenTheNodesToldItsSite() throws Exception {
-        Path ams = spool("p", null, 1, 2, 3);
-        Files.writeString(ams.resolve("site"), "ams\n" + addresses(1, 2, 3) + "\n");
-        assertThat(spool("p", "rtm", 1, 2, 3)).isNotEqualTo(ams);
-        assertThat(spool("p", "ams", 4, 2, 3)).isEqualTo(ams);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"rtm,,true", ",ams,true", "rtm,rtm,false", "rtm,ams,false", ",,false"})
-    void batchesLeaveFirstIfOnlyOneRunNamesItsSite(String last, String next, boolean leaveFirst) throws Exception {
-        Files.createFile(spool("p", last, 1, 2, 3).resolve("1-2.batch"));
-        assertThat(SpoolDirectories.inDoubt(directory, "m", "p", next, addresses(1, 2, 3))
-                        .isPresent())
-                .isEqualTo(leaveFirst);
-    }
-
-    @Test
-    @ExpectedToFail(because = "A neighbouring site's addresses look like a replaced node", with = "taken along")
-    void orIfNeitherDoesAndTheirAddressesDiffer() throws Exception {
-        Files.createFile(spool("p", null, 1, 2, 3).resolve("1-2.batch"));
-        assertThat(SpoolDirectories.inDoubt(directory, "m", "p", null, addresses(1, 2, 4)))
-                .as("taken along")
-                .isPresent();
-    }
-
-    private final List<String> remarks = new ArrayList<>();
-
-    private Path spool(String source, String site, int... ports) throws Exception {
-        return SpoolDirectories.find(directory, "m", source, site, addresses(ports), remarks::add);
-    }
-
-    private static List<URI> addresses(int... ports) {
-        return IntStream.of(ports)
-                .mapToObj(port -> URI.create("http://127.0.0.1:" + port))
-                .toList();
     }
 
     @ParameterizedTest

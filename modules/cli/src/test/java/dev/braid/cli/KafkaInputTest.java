@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -23,6 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,7 @@ class KafkaInputTest {
     private Admin admin;
     private KafkaProducer<String, String> producer;
     private int rows;
+    private long first;
 
     @AfterEach
     void stopAll() {
@@ -62,7 +66,7 @@ class KafkaInputTest {
             admin.createTopics(List.of(new NewTopic("pings", 2, (short) 1)))
                     .all()
                     .get();
-            long first = System.currentTimeMillis() / 1000;
+            first = System.currentTimeMillis() / 1000 - 60;
 
             produce(0, 5);
             send(1, "{\"target\": ");
@@ -72,7 +76,7 @@ class KafkaInputTest {
                 Process agent = agent("here", "--from-beginning");
                 awaitSaved(agent);
                 if (run == 1) site.kill(0);
-                // With no receipts, the next run finds batches in the spool.
+                // With no receipts, the next run finds a parcel whose fate is open.
                 if (run == 2) site.signal(1, "STOP");
                 // One key takes a millisecond for each row, so batches end within these records.
                 for (int record = 0; record < 4; record++) produce(record % 2, 300);
@@ -83,10 +87,16 @@ class KafkaInputTest {
             }
             assertThat(directory.resolve("here.log")).content().contains("pings-1, offset 0");
 
+            Process ousted = agent("there");
+            awaitSaved(ousted);
             Process agent = agent("here");
-            awaitSaved(agent);
-            assertThat(agent("there").waitFor()).isEqualTo(2);
-            assertThat(directory.resolve("there.log")).content().contains("another spool");
+            while (ousted.isAlive()) produce(random.nextInt(2), 20);
+            assertThat(ousted.exitValue()).isEqualTo(2);
+            // If it is slow to notice, its successor has ended its run at the site.
+            assertThat(directory.resolve("there.log"))
+                    .content()
+                    .containsAnyOf("has taken over", "overlaps a different batch");
+            assertThat(directory.resolve("here.log")).content().doesNotContain("has taken over");
             kill(kafka);
             java("kafka.Kafka", "broker.properties");
             admin.createPartitions(Map.of("pings", NewPartitions.increaseTo(3)))
@@ -122,34 +132,18 @@ class KafkaInputTest {
             }
             Thread.sleep(900);
             kill(agent);
-            String lost = admin.listConsumerGroupOffsets("braid")
-                    .partitionsToOffsetAndMetadata()
-                    .get()
-                    .get(new TopicPartition("pings", 0))
-                    .metadata()
-                    .split(" ", -1)[2];
-            Files.writeString(directory.resolve("read"), site.token("read"));
-            agent = agent("heir", "--take-over=" + lost, "--read-token-file=read");
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, "pings"),
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("cleanup.policy", "compact,delete"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            agent = agent("heir");
             awaitSaved(agent);
             agent.destroy();
             agent.waitFor();
 
-            for (String name : List.of("here", "there")) {
-                try (Stream<Path> spools = Files.list(directory.resolve(name))) {
-                    Files.createFile(spools.filter(Files::isDirectory)
-                            .findAny()
-                            .orElseThrow()
-                            .resolve("1-2.batch.unsaved.refused"));
-                }
-                assertThat(agent(name).waitFor()).isEqualTo(2);
-            }
-            String refusal = "the site has refused records of pings";
-            assertThat(directory.resolve("here.log")).content().contains(refusal);
-            // The kill may have left a batch in the spool. The heir has saved its rows, so that is refused first.
-            assertThat(directory.resolve("there.log")).content().containsAnyOf(refusal, "overlaps a different batch");
-
-            assertThat(savedSince(first))
-                    .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+            assertThat(saved()).isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
         }
     }
 
@@ -171,22 +165,35 @@ class KafkaInputTest {
         new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
     }
 
-    private List<Integer> savedSince(long first) throws Exception {
+    private List<Integer> saved() throws Exception {
         long last = System.currentTimeMillis() / 1000 + 1;
         Thread.sleep(3000);
         site.outputOf("export", "measurements", "all.jsonl", "--from=" + first, "--to=" + last);
         var saved = new ArrayList<JsonNode>();
         for (String line : Files.readAllLines(directory.resolve("all.jsonl")))
-            new ObjectMapper().readTree(line).findValues("rtt_us", saved);
-        return saved.stream().map(JsonNode::asInt).sorted().toList();
+            new ObjectMapper().readTree(line).findParents("rtt_us", saved);
+        assertThat(saved)
+                .filteredOn(row -> row.path("rtt_us").asInt() % 10 == 0)
+                .allMatch(row -> row.path("ts").asLong() < (first + 10) * 1000);
+        return saved.stream().map(row -> row.path("rtt_us").asInt()).sorted().toList();
     }
 
     private void produce(int partition, int count) throws Exception {
         send(
                 partition,
-                Stream.generate(() -> "{\"target\": \"192.0.2.7\", \"rtt_us\": " + ++rows + "}")
+                Stream.generate(() -> ++rows)
+                        .map(row -> "{%s\"target\": \"192.0.2.%d\", \"rtt_us\": %d}"
+                                .formatted(
+                                        row % 10 == 0 ? "\"ts\": " + oldTimeOf(row) + ", " : "",
+                                        row % 10 == 0 ? 1 : 7,
+                                        row))
                         .limit(count)
                         .collect(Collectors.joining("\n")));
+    }
+
+    /** Every tenth row is late, in one of a few windows. */
+    private long oldTimeOf(int row) {
+        return (first + row % 7) * 1000 + row / 10 % 1000;
     }
 
     private void send(int partition, String value) throws Exception {

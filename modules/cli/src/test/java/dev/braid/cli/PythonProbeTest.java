@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the reference probe sends, among mock nodes. */
@@ -37,6 +39,7 @@ class PythonProbeTest {
     private final List<String> requests = new CopyOnWriteArrayList<>();
     private final BlockingQueue<String> headsUps = new LinkedBlockingQueue<>();
     private Process probe;
+    private String site = "ams";
 
     @BeforeEach
     void needPython() throws Exception {
@@ -74,37 +77,26 @@ class PythonProbeTest {
                 .allMatch(request -> request.startsWith("null"));
     }
 
-    @Test
-    void itListsItsNodesUntilOneNamesTheSite() throws Exception {
-        HttpHandler naming = exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            String nodes = exchange.getRequestHeaders().getFirst("Braid-Nodes");
-            requests.add(exchange.getRequestURI().getQuery() + " " + nodes);
-            exchange.getResponseHeaders().add("Braid-Site", "rtm");
-            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
-        };
-        String[] nodes = {node(naming), node(naming)};
-        start(nodes);
-        sendOneRow();
-        assertThat(requests.getFirst()).contains(nodes);
-        assertThat(requests).anyMatch(request -> request.startsWith("site=rtm"));
-    }
-
-    @Test
-    void itSpellsItsAddressesAsTheNodesDo() throws Exception {
-        var catalog = new CopyOnWriteArrayList<String>();
-        HttpHandler lent = exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            String listed = exchange.getRequestHeaders().getFirst("Braid-Nodes");
-            exchange.getResponseHeaders().add("Braid-Nodes", String.join(",", catalog));
-            if (List.of(listed.split(",")).containsAll(catalog)) reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
-            else refuse(exchange, 421);
-        };
-        catalog.addAll(List.of(node(lent), node(lent)));
-        start(catalog.stream()
-                .map(node -> node.replace("127.0.0.1", "localhost"))
-                .toArray(String[]::new));
-        sendOneRow();
+    /** Each node is at the first site of its answer, and lends to the others. */
+    @ParameterizedTest
+    @CsvSource({"ams ams, true", "ams+rtm ams+rtm, true", "ams, true", "ams+rtm rtm, false", "ams+rtm, false"})
+    void itNamesTheOneSiteThatItsNodesShowOrSendsNothing(String answers, boolean isShown) throws Exception {
+        var nodes = new ArrayList<String>();
+        for (String answer : answers.split(" ", -1)) {
+            nodes.add(node(exchange -> {
+                exchange.getRequestBody().readAllBytes();
+                requests.add(exchange.getRequestURI().getQuery());
+                reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+            }));
+            String json = "{\"site\": \"%s\", \"lends_to\": [%s]}"
+                    .formatted(answer.substring(0, 3), answer.contains("+") ? "\"rtm\"" : "");
+            servers.getLast().createContext("/v1/streams/s/site", exchange -> reply(exchange, json));
+        }
+        site = "";
+        start(nodes.toArray(String[]::new));
+        probe.outputWriter().close();
+        assertThat(probe.waitFor()).isEqualTo(isShown ? 0 : 1);
+        assertThat(Set.copyOf(requests)).isEqualTo(isShown ? Set.of("site=ams") : Set.of());
     }
 
     @Test
@@ -200,7 +192,7 @@ class PythonProbeTest {
         });
         String script = """
                 import probe, sys
-                awake, sender = probe.now_ms, probe.Probe("p", "s", sys.argv[1:], "t")
+                awake, sender = probe.now_ms, probe.Probe("p", "s", sys.argv[1:], "t", "ams")
                 sender.add({"when": "before"})
                 probe.now_ms = lambda: awake() + 900_000
                 sender.add({"when": "after"})
@@ -246,7 +238,7 @@ class PythonProbeTest {
                     node.not_before = probe.time.monotonic() + 0.05
                     return 422, {"error": "the batch ends over 10 s ahead of the site's clock", "headers": {}}
                 probe.Node.request, probe.BATCH_MS = request, 10**12
-                sender = probe.Probe("p", "s", ["http://a", "http://b", "http://c"], "t")
+                sender = probe.Probe("p", "s", ["http://a", "http://b", "http://c"], "t", "ams")
                 print(sender.deliver_patiently(b"ahead")[0])""";
         for (String third : List.of("silent", "down")) {
             probe = new ProcessBuilder("python3", "-B", "-c", script, third)
@@ -266,7 +258,7 @@ class PythonProbeTest {
                     time.sleep(0.1)
                     return 200, {"open_from": 0, "headers": {}}
                 probe.Node.request, probe.FAILOVER_MS, probe.BATCH_MS = request, 10**9, 10**12
-                sender = probe.Probe("p", "s", ["http://a", "http://b"], "t")
+                sender = probe.Probe("p", "s", ["http://a", "http://b"], "t", "ams")
                 for _ in range(20):
                     sender.receipt_seconds = 0
                     sender.deliver(b"slow", 3, set())
@@ -283,6 +275,7 @@ class PythonProbeTest {
         for (String node : nodes) command.add("http://" + node);
         var builder = new ProcessBuilder(command);
         builder.environment().put("BRAID_TOKEN", "t");
+        builder.environment().put("BRAID_SITE", site);
         probe = builder.start();
     }
 

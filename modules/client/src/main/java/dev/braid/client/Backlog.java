@@ -53,6 +53,10 @@ final class Backlog {
 
     private final SequencedSet<Cut> live = new LinkedHashSet<>();
     private final SequencedSet<Cut> late = new LinkedHashSet<>();
+
+    /** Those of {@link LateRows}, which go in the late lane, and are no part of their writer's runs. */
+    private final SequencedSet<Cut> carried = new LinkedHashSet<>();
+
     private @Nullable Cut newest;
     private int lateInFlight;
     private int liveSinceLate;
@@ -65,14 +69,27 @@ final class Backlog {
         notifyAll();
     }
 
+    /** @param after the writer's time when it took the rows */
+    synchronized void addCarried(Path file, long after) {
+        var cut = new Cut(file, after, after);
+        cut.lane = Lane.LATE;
+        carried.add(cut);
+        notifyAll();
+    }
+
+    synchronized int carriedCount() {
+        return carried.size();
+    }
+
     synchronized boolean isEmpty() {
-        return live.isEmpty() && late.isEmpty();
+        return live.isEmpty() && late.isEmpty() && carried.isEmpty();
     }
 
     /** The time before which every file is settled. */
     synchronized long settledUntil() {
         SequencedSet<Cut> oldest = late.isEmpty() ? live : late;
-        return !oldest.isEmpty() ? oldest.getFirst().after : newest == null ? 0 : newest.until;
+        long own = !oldest.isEmpty() ? oldest.getFirst().after : newest == null ? 0 : newest.until;
+        return carried.isEmpty() ? own : Math.min(own, carried.getFirst().after);
     }
 
     /** The site has closed its windows up to this time. */
@@ -87,6 +104,7 @@ final class Backlog {
     synchronized Turn take() throws InterruptedException {
         for (; ; wait()) {
             Cut cut = lateHasRoom() ? nextOf(late) : null;
+            if (cut == null && lateHasRoom()) cut = nextOf(carried);
             if (cut != null) {
                 lateInFlight++;
                 liveSinceLate = 0;
@@ -110,7 +128,7 @@ final class Backlog {
     }
 
     synchronized void settle(Turn turn) {
-        unsettled(turn.cut().lane).remove(turn.cut());
+        if (!carried.remove(turn.cut())) unsettled(turn.cut().lane).remove(turn.cut());
         // A file that stays for long would otherwise keep all its successors in memory.
         turn.cut().next = null;
         if (turn.lane() == Lane.LIVE) liveSinceLate = Math.min(LIVE_FOR_EACH_LATE, liveSinceLate + 1);

@@ -4,8 +4,6 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +22,9 @@ public final class BatchSender {
     /** Each lane has a schedule of its own, so that a site which turns a backlog away doesn't slow the live batches. */
     private record QueueKey(String source, Backlog.Lane lane) {}
 
+    final Nodes nodes;
+    final String stream;
+    final Schema schema;
     final SiteName siteName;
 
     /** Nor do the lanes share a connection, on which the live batches would queue behind the backlog. */
@@ -32,7 +33,7 @@ public final class BatchSender {
     private final Map<QueueKey, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
 
-    /** With no site, the nodes work it out from their addresses, and refuse if several sites fit. */
+    /** With no site it asks the nodes, and sending is refused unless they show just one. */
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema) {
         this(nodes, site, stream, schema, DEFAULT_FAILOVER_MILLIS);
     }
@@ -44,7 +45,10 @@ public final class BatchSender {
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
-        siteName = new SiteName(nodes, site);
+        this.nodes = nodes;
+        this.stream = stream;
+        this.schema = schema;
+        siteName = new SiteName(nodes, stream, site);
         for (Backlog.Lane lane : Backlog.Lane.values())
             endpoints.put(lane, new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false));
         relayed = new SourceQueue(
@@ -69,7 +73,9 @@ public final class BatchSender {
     @Nullable
     Answer sendWhile(BooleanSupplier mayLeave, Backlog.Lane lane, Batch batch, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {
-        return queueOf(batch.source(), lane).send(batch, mayLeave, trouble);
+        siteName.await(trouble);
+        // Carriers live for one cut, too briefly to learn which nodes answer.
+        return queueOf(LateRows.isCarrier(batch) ? "" : batch.source(), lane).send(batch, mayLeave, trouble);
     }
 
     /**
@@ -81,9 +87,9 @@ public final class BatchSender {
             throws IOException, InterruptedException {
         Schema impossible = Schema.parse("? TIMESTAMP NOT NULL");
         try {
-            new BatchSender(nodes, site, stream, impossible)
-                    .queueOf(source, Backlog.Lane.LIVE)
-                    .ask(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
+            var sender = new BatchSender(nodes, site, stream, impossible);
+            sender.siteName.await(trouble);
+            sender.queueOf(source, Backlog.Lane.LIVE).ask(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
         } catch (RefusedException refusal) {
             if (refusal.knownColumns().isEmpty()) throw refusal;
             return refusal.knownColumns();
@@ -93,13 +99,8 @@ public final class BatchSender {
 
     /** Sends a batch's rows as a one-off, which overlaps nothing and whose source is never awaited. All share one queue. */
     Receipt relay(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
+        siteName.await(trouble);
         return Objects.requireNonNull(relayed.send(batch, () -> true, trouble)).receipt();
-    }
-
-    /** It throws until a receipt has shown the site, unless that was named. */
-    InputStream export(Nodes readers, URI node, long firstWindow, long lastWindow) throws IOException {
-        String path = siteName.addressOf(Objects.requireNonNull(endpoints.get(Backlog.Lane.LIVE)).path);
-        return Replies.bodyOf(readers.open(node, path + "&from=" + firstWindow + "&to=" + lastWindow));
     }
 
     private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {

@@ -198,11 +198,9 @@ final class IngestEndpoint {
             status = connection.getResponseCode();
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
-                site.learnFrom(connection);
                 return saved(Replies.JSON.readTree(body));
             }
         } catch (RefusedException refusal) {
-            site.respellFrom(connection);
             if (isTriosVerdict(connection) && (status == 409 || status == 422)) return new Outcome.Condemned(refusal);
             return new Outcome.Failed(refusal.givenColumns(columns), false, retryAfterMillis);
         } catch (IOException failure) {

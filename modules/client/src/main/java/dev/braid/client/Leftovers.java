@@ -9,37 +9,24 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The unsent batches in another run's spool. They go just as that run would have sent them, and so reach the same site. Its owner may start
+ * The unsent batches in another run's spool. They go to the site that it records. Its owner may start
  * again at any time, so the spool is locked only while a saved batch is taken out.
- *
- * @param site the one that its run named or was told
- * @param addresses those of its run
  */
-public record Leftovers(Path spool, @Nullable String site, List<URI> addresses) {
-    public boolean hasRows() throws IOException {
-        for (Path file : Spool.unsentIn(spool))
-            try {
-                if (Spool.read(file).stream().anyMatch(batch -> batch.rowCount() > 0)) return true;
-            } catch (NoSuchFileException | MalformedException _) {
-                // Its owner has sent it, or nobody can.
-            }
-        return false;
-    }
-
+public record Leftovers(Path spool, SpoolSite site) {
     /** Returns once all are saved, or their owner is back. Those that can't be saved stay, and it throws for the last of them. */
     public void send(Nodes nodes, String stream, StreamWriter.Listener listener)
             throws IOException, InterruptedException {
         List<URI> shared = nodes.addresses().stream()
-                .filter(node ->
-                        addresses.stream().anyMatch(its -> its.getAuthority().equals(node.getAuthority())))
+                .filter(node -> site.sharesAny(List.of(node)))
                 .toList();
         if (shared.isEmpty() || !Spool.whileUnused(spool, () -> {})) return;
         var sender = new BatchSender(
-                new Nodes(shared, nodes.token(), nodes.tls()), site, stream, Schema.parse(Spool.columnsIn(spool)));
-        sender.siteName.list(addresses);
+                new Nodes(shared, nodes.token(), nodes.tls()),
+                site.site(),
+                stream,
+                Schema.parse(Spool.columnsIn(spool)));
         Exception failure = null;
         for (Path file : Spool.unsentIn(spool))
             try {
@@ -57,6 +44,11 @@ public record Leftovers(Path spool, @Nullable String site, List<URI> addresses) 
     private static void send(Path file, BatchSender sender, StreamWriter.Listener listener)
             throws IOException, InterruptedException {
         List<Batch> parts = Spool.read(file);
+        if (Spool.isCarried(file)) {
+            List<Receipt> receipts = LateRows.send(parts, sender, listener::delayed);
+            for (int part = 0; part < parts.size(); part++) listener.saved(parts.get(part), receipts.get(part));
+            return;
+        }
         if (Spool.goesApart(file))
             for (Batch part : parts.subList(0, parts.size() - 1))
                 listener.saved(part, sender.relay(part, listener::delayed));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Stamps and holds a writer's rows until they are cut into batches: its own, and one for each source that it relays. */
 final class OpenBatches {
     /** Keeps a batch far below 16 MiB. */
-    private static final long MOST_BYTES = 8 << 20;
+    static final long MOST_BYTES = 8 << 20;
 
     /** Less than a batch's length, so that one key's rows can't take the stamps ever further ahead of the clock. */
     private static final long MOST_KEY_LEAD_MILLIS = 200;
@@ -67,16 +67,11 @@ final class OpenBatches {
         from = present = needed = millis;
     }
 
-    void add(
+    /** Returns the row's stamp. */
+    long add(
             long nowMillis, List<? extends @Nullable Object> values, @Nullable String rowSource, @Nullable Object key) {
         boolean isOwn = rowSource == null || rowSource.equals(source);
-        if (rowSource != null && (rowSource.isEmpty() || rowSource.length() > MOST_SOURCE_LENGTH))
-            throw new MalformedException("source must have from 1 to " + MOST_SOURCE_LENGTH + " characters");
-        if (rowSource != null
-                && rowSource
-                        .codePoints()
-                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE))
-            throw new MalformedException("source has a control character, or is not valid Unicode");
+        checkSource(rowSource);
         Rows known = isOwn ? own : relayed.get(rowSource);
         Rows rows = known != null ? known : new Rows(schema);
         present = Math.clamp(nowMillis, present, Math.max(present, from + MOST_SPAN_MILLIS));
@@ -93,7 +88,25 @@ final class OpenBatches {
         if (key != null) newestOfKey.put(key, stamp);
         needed = Math.max(needed, stamp + 1);
         if (!isOwn) bytes += jsonBytesPerRow;
+        bytes += bytesOf(row);
+        return stamp;
+    }
+
+    static void checkSource(@Nullable String rowSource) {
+        if (rowSource != null && (rowSource.isEmpty() || rowSource.length() > MOST_SOURCE_LENGTH))
+            throw new MalformedException("source must have from 1 to " + MOST_SOURCE_LENGTH + " characters");
+        if (rowSource != null
+                && rowSource
+                        .codePoints()
+                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE))
+            throw new MalformedException("source has a control character, or is not valid Unicode");
+    }
+
+    /** At most what a row takes in a batch. */
+    static long bytesOf(List<@Nullable Object> row) {
+        long bytes = 0;
         for (Object value : row) bytes += value instanceof CharSequence text ? 17 + 3L * text.length() : 17;
+        return bytes;
     }
 
     /** The writer's own batch comes last. */

@@ -58,7 +58,7 @@ public final class RefusedException extends IOException {
     }
 
     /** Otherwise the token, the address or the stream is at fault, and the same batch may be saved once that is mended. */
-    boolean blamesContent() {
+    public boolean blamesContent() {
         return blamesContent;
     }
 }

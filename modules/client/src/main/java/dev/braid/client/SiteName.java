@@ -2,119 +2,106 @@ package dev.braid.client;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A sender's site. A node takes a batch that names none for its own site's, and a small site's trio has its neighbours'
- * nodes. So until the site is known, requests list the sender's addresses, and a node works it out from those or refuses.
- */
+/** A sender's site, which every request names. If it wasn't given, nothing leaves until the nodes have shown it, and the spools have it. */
 final class SiteName {
-    /** Keeps the header far below a node's limit. */
-    private static final int MOST_LISTED_NODES = 24;
+    private static final long RETRY_MILLIS = 200;
 
     private final Nodes nodes;
-    private final Map<URI, String> spellings = new ConcurrentHashMap<>();
+    private final String stream;
+    private final boolean wasGiven;
+    private final ReentrantLock asking = new ReentrantLock();
     private volatile @Nullable String name;
-    private volatile List<URI> listed;
-    private boolean wasLearnt;
+    private int refusalsInARow;
 
     /** Those of the writers that have begun before the site is known. */
-    private final List<Path> files = new ArrayList<>();
+    private final List<Path> spools = new ArrayList<>();
 
-    SiteName(Nodes nodes, @Nullable String name) {
+    SiteName(Nodes nodes, String stream, @Nullable String name) {
         this.nodes = nodes;
+        this.stream = stream;
         this.name = name;
-        listed = nodes.addresses();
+        wasGiven = name != null;
     }
 
-    /** The site is that of these addresses, though requests go to only some of them. */
-    void list(List<URI> addresses) {
-        listed = addresses;
+    @Nullable
+    String known() {
+        return name;
     }
 
-    HttpURLConnection open(URI node, String path) throws IOException {
-        if (name != null) return nodes.open(node, addressOf(path));
-        HttpURLConnection connection = nodes.open(node, path);
-        if (listed.size() > 1)
-            connection.setRequestProperty(
-                    "Braid-Nodes",
-                    listed.stream()
-                            .limit(MOST_LISTED_NODES)
-                            .map(address -> spellings.getOrDefault(address, address.getAuthority()))
-                            .collect(Collectors.joining(",")));
-        return connection;
-    }
-
-    /** The path, with the site's name. */
-    String addressOf(String path) throws IOException {
-        if (!(name instanceof String known)) throw new IOException("no node has named the site yet");
-        return path + "?site=" + URLEncoder.encode(known, StandardCharsets.UTF_8);
-    }
-
-    synchronized void learnFrom(HttpURLConnection saved) throws IOException {
-        if (name != null || !(saved.getHeaderField("Braid-Site") instanceof String named)) return;
-        learn(named);
-    }
-
-    private void learn(String named) throws IOException {
-        name = named;
-        wasLearnt = true;
-        while (!files.isEmpty()) Files.writeString(files.removeLast(), record(named));
-    }
-
-    /** A node that can't tell the site lists the addresses that it knows, among which ours may be under other names. */
-    void respellFrom(HttpURLConnection refused) {
-        if (!(refused.getHeaderField("Braid-Nodes") instanceof String known)) return;
-        var spelt = new HashMap<InetSocketAddress, String>();
-        for (String address : known.split(",", -1))
-            for (InetSocketAddress socket : resolve(URI.create("http://" + address))) spelt.put(socket, address);
-        for (URI own : listed)
-            for (InetSocketAddress socket : resolve(own))
-                if (spelt.get(socket) instanceof String address) spellings.put(own, address);
-    }
-
-    private static List<InetSocketAddress> resolve(URI node) {
-        if (node.getHost() == null) return List.of();
-        int port = node.getPort() >= 0 ? node.getPort() : node.getScheme().equals("https") ? 443 : 80;
+    void await(Consumer<IOException> trouble) throws RefusedException, InterruptedException {
+        if (name != null) return;
+        asking.lockInterruptibly();
         try {
-            return Arrays.stream(InetAddress.getAllByName(node.getHost()))
-                    .map(host -> new InetSocketAddress(host, port))
-                    .toList();
-        } catch (UnknownHostException _) {
-            return List.of();
+            while (name == null)
+                try {
+                    ask();
+                } catch (IOException failure) {
+                    if (failure instanceof RefusedException refusal && refusalsInARow >= Nodes.REFUSALS_IN_A_ROW)
+                        throw refusal;
+                    trouble.accept(failure);
+                    Thread.sleep(RETRY_MILLIS);
+                }
+        } finally {
+            asking.unlock();
         }
     }
 
-    /** Remembers the site for later runs with the same addresses, which may not show it while a node is down or replaced. */
-    synchronized void keepIn(Path kept) throws IOException {
-        String text = keptIn(kept);
-        String first = text.lines().findFirst().orElse("");
-        if (name instanceof String known) {
-            if (wasLearnt && !text.equals(record(known))) Files.writeString(kept, record(known));
-        } else if (text.equals(record(first))) learn(first);
-        else files.add(kept);
+    private void ask() throws IOException, InterruptedException {
+        var question = SiteQuestion.ask(nodes, stream);
+        if (question.isAmbiguous()) refusalsInARow = Nodes.REFUSALS_IN_A_ROW;
+        else refusalsInARow = question.trouble() instanceof RefusedException ? refusalsInARow + 1 : 0;
+        if (!(question.site() instanceof String shown)) throw question.trouble();
+        learn(shown);
     }
 
-    static String keptIn(Path file) throws IOException {
-        return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+    private synchronized void learn(String shown) throws IOException {
+        if (name != null) return;
+        for (; !spools.isEmpty(); spools.removeLast())
+            new SpoolSite(shown, nodes.addresses(), false).write(spools.getLast());
+        name = shown;
     }
 
-    private String record(String site) {
-        return site + "\n" + nodes.addresses() + "\n";
+    /** Records this site in a writer's spool. It throws if that has rows which may be another site's. */
+    void claim(Path spool) throws IOException, InterruptedException {
+        if (SpoolSite.read(spool) instanceof SpoolSite last) {
+            boolean hasSameNodes = last.has(nodes.addresses());
+            if (hasSameNodes && last.isPlaced() && !last.wasGiven()) learn(last.site());
+            boolean mayBeOwn = last.isPlaced() ? last.site().equals(name) : hasSameNodes || wasGiven;
+            if (!mayBeOwn && Spool.hasRows(spool)) {
+                if (name == null && last.isPlaced()) ask();
+                if (!last.site().equals(name))
+                    throw new IOException(
+                            spool + " has unsent rows " + last.whose() + ". Name their site, or use another spool");
+            }
+        }
+        synchronized (this) {
+            new SpoolSite(Objects.requireNonNullElse(name, ""), nodes.addresses(), wasGiven).write(spool);
+            if (name == null) spools.add(spool);
+        }
+    }
+
+    /** For a writer that has ended, whose spool may have another by the time that the site is known. */
+    synchronized void release(Path spool) {
+        spools.remove(spool);
+    }
+
+    HttpURLConnection open(URI node, String path) throws IOException {
+        return nodes.open(node, addressOf(path));
+    }
+
+    /** The path, with the site's name. */
+    String addressOf(String path) {
+        return path + "?site=" + URLEncoder.encode(Objects.requireNonNull(name), StandardCharsets.UTF_8);
     }
 }

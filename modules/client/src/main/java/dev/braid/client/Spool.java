@@ -37,6 +37,12 @@ class Spool implements AutoCloseable {
     /** The same from an earlier release, which sent a request for each. Some may be saved already, so they go on so. */
     private static final String APART = ".batches";
 
+    /** A carrier's batch, in the same form. */
+    private static final String CARRIED = ".late";
+
+    /** Release 0.6 committed a batch of Kafka's records by naming it in this file, and gave it its name only then. */
+    private static final String BOOKMARK = "bookmark";
+
     private static final Pattern SPAN = Pattern.compile("[0-9]{16}-([0-9]{16})\\.");
 
     /** What even the smallest file takes up. */
@@ -54,7 +60,6 @@ class Spool implements AutoCloseable {
     private final RandomAccessFile lock;
 
     final Backlog backlog = new Backlog();
-    final Bookmark bookmark;
 
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
@@ -77,7 +82,7 @@ class Spool implements AutoCloseable {
                 if (tries == 100) throw inUse();
                 LockSupport.parkNanos(20_000_000);
             }
-            bookmark = new Bookmark(this.directory);
+            finishBookmarkedBatch();
             enqueueLeftovers();
             recordColumns(schema);
         } catch (IOException | RuntimeException e) {
@@ -103,10 +108,16 @@ class Spool implements AutoCloseable {
         return new IOException("another writer is using " + directory + "; give each its own source name");
     }
 
+    private void finishBookmarkedBatch() throws IOException {
+        Path bookmark = directory.resolve(BOOKMARK);
+        if (Files.notExists(bookmark)) return;
+        String name = Files.readString(bookmark).lines().findFirst().orElse("");
+        Path prepared = directory.resolve(name + ".prepared");
+        if (Files.exists(prepared)) Files.move(prepared, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    }
+
     private void enqueueLeftovers() throws IOException {
-        List<Path> leftovers = unsentIn(directory);
-        bookmark.await(leftovers);
-        for (Path file : leftovers) {
+        for (Path file : unsentIn(directory)) {
             if (isUnwritten(file)) {
                 Files.delete(file);
                 continue;
@@ -114,7 +125,7 @@ class Spool implements AutoCloseable {
             long until = untilOf(file);
             enqueue(file, until);
             // The lock is seldom synced, so after a power loss it may be older than the files.
-            if (until > coveredUntil()) noteCovered(until, false);
+            if (!isCarried(file) && until > coveredUntil()) noteCovered(until, false);
         }
     }
 
@@ -124,13 +135,23 @@ class Spool implements AutoCloseable {
         }
     }
 
+    static boolean hasRows(Path directory) throws IOException {
+        for (Path file : unsentIn(directory))
+            try {
+                if (read(file).stream().anyMatch(batch -> batch.rowCount() > 0)) return true;
+            } catch (NoSuchFileException | MalformedException _) {
+                // Its owner has sent it, or nobody can.
+            }
+        return false;
+    }
+
     static long untilOf(Path file) {
         Matcher span = SPAN.matcher(file.getFileName().toString());
         return span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
     }
 
     static boolean isUnsent(Path file) {
-        return Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith);
+        return Stream.of(SINGLE, JOINED, APART, CARRIED).anyMatch(file.toString()::endsWith);
     }
 
     /** A power loss before a file's sync can leave its name, with no bytes or with zeros. */
@@ -175,12 +196,14 @@ class Spool implements AutoCloseable {
         enqueue(file, own.until());
     }
 
-    /** The same for a cut that has moved its input's position. It waits for the disk. */
-    void add(List<Batch> batches, String position) throws IOException {
-        Batch own = batches.getLast();
-        noteCovered(own.until(), own.last());
-        bookmark.commit(fileOf(batches), bytesOf(batches), position);
-        enqueue(fileOf(batches), own.until());
+    /** The same for a batch of {@link LateRows}, which the writer took after that time. */
+    void addCarried(List<Batch> parts, long after) throws IOException {
+        Batch own = parts.getLast();
+        Path draft = Files.write(directory.resolve(DRAFT), bytesOf(parts));
+        String name = "%016d-%<016d.%016d.%s%s".formatted(after, own.from(), own.source(), CARRIED);
+        Path file = Files.move(draft, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        unsynced.add(file);
+        enqueue(file, after);
     }
 
     private Path fileOf(List<Batch> batches) {
@@ -189,7 +212,7 @@ class Spool implements AutoCloseable {
                 "%016d-%016d%s".formatted(own.from(), own.until(), batches.size() == 1 ? SINGLE : JOINED));
     }
 
-    private void noteCovered(long until, boolean last) throws IOException {
+    void noteCovered(long until, boolean last) throws IOException {
         lock.seek(0);
         lock.write(ByteBuffer.allocate(Long.BYTES + 1)
                 .putLong(until)
@@ -233,6 +256,10 @@ class Spool implements AutoCloseable {
         return lock.length() < Long.BYTES ? 0 : lock.readLong();
     }
 
+    static boolean isCarried(Path file) {
+        return file.toString().endsWith(CARRIED);
+    }
+
     static boolean goesApart(Path file) {
         return file.toString().endsWith(APART);
     }
@@ -263,11 +290,9 @@ class Spool implements AutoCloseable {
     }
 
     /** Keeps a batch that can never be saved, for a person to look at. */
-    Path setAside(Path file, boolean mayHaveRows) throws IOException {
+    Path setAside(Path file) throws IOException {
         forget(file);
-        boolean leavesHole = mayHaveRows && !bookmark.spooled().isEmpty();
-        Path aside = leavesHole ? Bookmark.holeOf(file) : Path.of(file + ".refused");
-        return Files.move(file, aside, StandardCopyOption.REPLACE_EXISTING);
+        return Files.move(file, Path.of(file + ".refused"), StandardCopyOption.REPLACE_EXISTING);
     }
 
     /** Whether the disk takes the few files that begin a run. */
@@ -296,7 +321,8 @@ class Spool implements AutoCloseable {
 
     private void enqueue(Path file, long until) throws IOException {
         bytes.addAndGet(BLOCK_BYTES + Files.size(file));
-        backlog.add(file, until);
+        if (isCarried(file)) backlog.addCarried(file, until);
+        else backlog.add(file, until);
     }
 
     private void forget(Path file) throws IOException {

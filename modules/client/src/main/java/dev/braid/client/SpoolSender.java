@@ -91,25 +91,28 @@ final class SpoolSender implements AutoCloseable {
     /** A batch that can never be saved is reported, and doesn't hold up the others. */
     private void deliver(Backlog.Turn turn) throws IOException, InterruptedException {
         Path file = turn.cut().file;
-        boolean mayHaveRows = true;
         try {
             List<Batch> batches = Spool.read(file);
-            mayHaveRows = batches.stream().anyMatch(batch -> batch.rowCount() > 0);
             boolean last = batches.getLast().last();
-            if (!spool.backlog.mayLeave(turn, last)
+            if (Spool.isCarried(file)) sendCarried(batches);
+            else if (!spool.backlog.mayLeave(turn, last)
                     || !(Spool.goesApart(file) ? sendApart(batches, turn) : send(batches, turn))) {
                 spool.backlog.putBack(turn, last);
                 return;
             }
             spool.remove(file);
         } catch (MalformedException damaged) {
-            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file, mayHaveRows));
+            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
         } catch (RefusedException refusal) {
             if (!refusal.blamesContent()) throw refusal;
-            failure = new IOException(
-                    refusal.getMessage() + "; the batch is now " + spool.setAside(file, mayHaveRows), refusal);
+            failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
         }
         spool.backlog.settle(turn);
+    }
+
+    private void sendCarried(List<Batch> parts) throws RefusedException, InterruptedException {
+        Iterator<Receipt> receipts = LateRows.send(parts, sender, this::delayed).iterator();
+        for (Batch part : parts) tell(() -> listener.saved(part, receipts.next()));
     }
 
     /** The writer's own batch goes after those that it relays, so that its trio's windows stay open for them. */

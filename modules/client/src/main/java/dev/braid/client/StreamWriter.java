@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,10 +13,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class StreamWriter implements AutoCloseable {
 
     private static final long MAX_SPOOL_BYTES = 1L << 30;
 
+    /** Further late rows wait in their input. So many files leave within the time that {@link #close} allows. */
+    private static final int MOST_CARRIED_FILES = 500;
+
     /** A site accepts no batch that ends further ahead of its clock, so none of those can be overlapped. */
     private static final long MOST_AHEAD_MILLIS = 10_000;
     /** Far beyond the default outage grace. A clock that is set after booting in 1970 must not fill the disk. */
@@ -36,8 +40,6 @@ public final class StreamWriter implements AutoCloseable {
 
     /** As long as a feed may be silent before the agent stops vouching for it. */
     private static final long LONGEST_UNNOTICED_FREEZE_MILLIS = 2000;
-
-    private static final String SITE_FILE = "site";
 
     private static final Duration ASKING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
@@ -51,17 +53,20 @@ public final class StreamWriter implements AutoCloseable {
         default void delayed(IOException cause) {}
     }
 
-    /** The rows before a position are saved, in just the batches up to this time. */
-    public record Progress(String position, long untilMillis) {}
+    /** Puts rows into a parcel. */
+    public interface Packer {
+        void fill(Parcel parcel) throws IOException;
+    }
 
-    final BatchSender sender;
-
+    private final BatchSender sender;
     private final Spool spool;
     private final SpoolSender spoolSender;
     private final InstantSource clock;
     private final OpenBatches open;
+    private final LateRows late;
+    private final OwnTimes times = new OwnTimes();
     private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
-    private Supplier<String> position;
+    private String carrier = LateRows.newCarrier();
     private Flushable prerequisite = () -> {};
     private boolean coversFreezes = true;
     private boolean paused = true;
@@ -83,15 +88,16 @@ public final class StreamWriter implements AutoCloseable {
         this.sender = sender;
         this.clock = clock;
         this.spool = spool;
-        position = spool.bookmark::spooled;
+        late = new LateRows(source, schema);
         open = new OpenBatches(source, schema);
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
-            sender.siteName.keepIn(spool.directory.resolve(SITE_FILE));
+            claimSpool();
             spoolSender.askWith(spool.coveredUntil() + 1);
             if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
+            times.follow(open.from());
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
             // A backlog must not leave before the new run has begun, and shows about where the last one ended.
             if (wasKilled && spool.bytes() == 0) findEndOfLastRun();
@@ -111,8 +117,18 @@ public final class StreamWriter implements AutoCloseable {
         } catch (IOException e) {
             cutter.shutdownNow();
             spoolSender.close();
+            sender.siteName.release(spool.directory);
             spool.close();
             throw e;
+        }
+    }
+
+    private void claimSpool() throws IOException {
+        try {
+            sender.siteName.claim(spool.directory);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
         }
     }
 
@@ -132,12 +148,8 @@ public final class StreamWriter implements AutoCloseable {
         await(() -> spool.hasRoom() || spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
     }
 
-    /** The site that the nodes told the last writer that used this directory and named none, or an empty text. */
-    public static String lastLearnedSite(Path spoolDirectory) throws IOException {
-        return SiteName.keptIn(spoolDirectory.resolve(SITE_FILE))
-                .lines()
-                .findFirst()
-                .orElse("");
+    public static boolean hasUnsentRows(Path spoolDirectory) throws IOException {
+        return Spool.hasRows(spoolDirectory);
     }
 
     /** Whether this directory has batches that a writer would send. */
@@ -167,35 +179,83 @@ public final class StreamWriter implements AutoCloseable {
      */
     public synchronized void addRow(
             List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
-        await(() -> !open.needsCut(clock.millis()) || paused || failure() != null || closed, Duration.ofDays(1));
+        long now = awaitRoom(() -> !open.needsCut(clock.millis()));
+        open.add(now, values, source, key);
+    }
+
+    /**
+     * The same for a row that brings its own time. If that is within {@link OwnTimes#TOLERANCE_MILLIS} of the present, the row is
+     * stamped like any other. An older one keeps it, and is late. One that is further ahead is a bad row.
+     */
+    public synchronized void addRowAt(
+            long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key)
+            throws IOException {
+        if (!OwnTimes.isLate(ownMillis, clock.millis())) {
+            long now = awaitRoom(() -> !open.needsCut(clock.millis()));
+            // The wait may have made it late.
+            if (!OwnTimes.isLate(ownMillis, now)) {
+                times.note(ownMillis, open.add(now, values, source, key), key);
+                return;
+            }
+        }
+        awaitRoom(() -> !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES);
+        long stamp = times.stampOfLate(ownMillis, key);
+        late.add(carrier, Windows.of(stamp), stamp, values, source);
+        times.note(ownMillis, stamp, key);
+    }
+
+    /** Returns the time at which a row can be added. */
+    private long awaitRoom(BooleanSupplier hasRoom) throws IOException {
+        await(() -> hasRoom.getAsBoolean() || paused || failure() != null || closed, Duration.ofDays(365));
         throwAnyFailure();
         if (closed) throw new IOException("the writer is closed");
         if (paused) throw new IllegalStateException("the writer is paused");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
         long now = clock.millis();
         skipAnyFreeze(now);
-        open.add(now, values, source, key);
+        return now;
     }
 
     /**
-     * Keeps with each batch how far the input has been read, for an input that can be read again from there. The position is
-     * asked for under this writer's lock, so add a row and move the position in one {@code synchronized} block.
+     * Gives the next few milliseconds of this source to a parcel. The caller must send or {@linkplain Parcel#settle settle} it before
+     * it pauses or closes this writer, and add no rows in any other way.
      */
-    public synchronized void keepPosition(Supplier<String> position) throws IOException {
-        if (closed) throw new IOException("the writer is closed");
-        this.position = position;
-        if (paused) resume();
-        else cut(Math.max(open.leastUntil(), open.from() + 1), false);
+    public synchronized Parcel pack(Packer packer) throws IOException {
+        long now = awaitRoom(() -> sender.siteName.known() != null && !open.needsCut(clock.millis()));
+        var parcel = new Parcel(sender, times, open, now);
+        packer.fill(parcel);
+        parcel.seal(Objects.requireNonNull(sender.siteName.known()));
+        spool.noteCovered(open.from(), false);
+        return parcel;
     }
 
-    /** Where a new run goes on, with no row lost or repeated, or an empty text. */
-    public String spooledPosition() {
-        return spool.bookmark.spooled();
+    /**
+     * Packs again the rows of a parcel that may not have been saved whole.
+     *
+     * @param recentAreSaved what {@link Parcel#settle} said
+     */
+    public Parcel repack(Parcel.Label label, boolean recentAreSaved, Packer packer) throws IOException {
+        if (!label.stream().equals(sender.stream))
+            throw new IOException("the last run has yet to finish its rows for the stream " + label.stream());
+        var itsSender = new BatchSender(sender.nodes, label.site(), label.stream(), sender.schema);
+        var parcel = new Parcel(itsSender, times, label, recentAreSaved);
+        packer.fill(parcel);
+        parcel.seal(label.site());
+        return parcel;
     }
 
-    /** The files of refused batches with rows that the position has passed. {@link #savedPosition} stays before them. */
-    public List<Path> refusedBeforePosition() throws IOException {
-        return spool.bookmark.holes();
+    /** Takes it that another writer, which this one's spool doesn't know of, has sent rows of the same input up to this time. */
+    public synchronized void follow(long untilMillis) {
+        times.follow(untilMillis);
+    }
+
+    public String source() {
+        return open.source;
+    }
+
+    /** Empty until it is known. */
+    public String site() {
+        return Objects.requireNonNullElse(sender.siteName.known(), "");
     }
 
     /** Flushes a record of the rows, under this writer's lock, before any batch with those rows is kept or sent. */
@@ -206,20 +266,6 @@ public final class StreamWriter implements AutoCloseable {
     /** From now on, time in which this program stands still is a gap, as it must be if the rows' origin doesn't wait. */
     public synchronized void coverNoFreezes() {
         coversFreezes = false;
-    }
-
-    /** The position before which every batch is saved, or an empty text. */
-    public String savedPosition() {
-        return spool.bookmark.saved();
-    }
-
-    public Progress progress() {
-        return spool.bookmark.progress(savedUntil());
-    }
-
-    /** The batches that are yet to be cut. */
-    public synchronized SavedRows.Tail tail() {
-        return new SavedRows.Tail(open.source, open.from());
     }
 
     /** Every row that was stamped before this time has a receipt. It is zero once a batch was refused or lost. */
@@ -283,6 +329,7 @@ public final class StreamWriter implements AutoCloseable {
         } finally {
             cutter.shutdownNow();
             cutter.close();
+            sender.siteName.release(spool.directory);
         }
         // A try-with-resources can't take the same exception from its body and from here.
         if (failure() instanceof IOException known)
@@ -349,13 +396,13 @@ public final class StreamWriter implements AutoCloseable {
     }
 
     private synchronized void cut(long until, boolean last) throws IOException {
-        // A cut that failed has lost its rows, so the position must not pass them.
+        // A cut that failed has lost its rows, so no later batch may cover their time.
         if (spoolFailure instanceof IOException earlier) throw new IOException(earlier.getMessage(), earlier);
         try {
             prerequisite.flush();
-            String reached = position.get();
-            if (reached.equals(spooledPosition())) spool.add(open.cut(until, last));
-            else spool.add(open.cut(until, last), reached);
+            for (List<Batch> parts : late.cut()) spool.addCarried(parts, open.from());
+            carrier = LateRows.newCarrier();
+            spool.add(open.cut(until, last));
         } catch (IOException e) {
             spoolFailure = e;
             throw e;

@@ -122,7 +122,7 @@ class ClientTest {
 
     private StreamWriter writer(Spool opened, String... nodes) throws IOException {
         return new StreamWriter(
-                new BatchSender(Nodes.of("t", nodes), null, "m", SCHEMA),
+                new BatchSender(Nodes.of("t", nodes), "ams", "m", SCHEMA),
                 "probe",
                 SCHEMA,
                 opened,
@@ -358,7 +358,7 @@ class ClientTest {
             declared.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms"));
             reply(exchange, 200, receipt);
         };
-        var sender = new BatchSender(Nodes.of("t", node(forwarder), node(forwarder)), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", node(forwarder), node(forwarder)), "ams", "m", SCHEMA);
         for (int from = 0; saved.isEmpty(); from++) sender.send(empty(from), _ -> {});
         assertThat(declared).containsOnly("0");
     }
@@ -432,7 +432,7 @@ class ClientTest {
             if (times.size() == 1) reply(exchange, 429, "{}");
             else save(exchange);
         });
-        new BatchSender(Nodes.of("t", node), null, "m", SCHEMA).send(empty(0), _ -> {});
+        new BatchSender(Nodes.of("t", node), "ams", "m", SCHEMA).send(empty(0), _ -> {});
         assertThat(Duration.ofNanos(times.get(1) - times.get(0))).isGreaterThanOrEqualTo(Duration.ofMillis(999));
     }
 
@@ -502,7 +502,7 @@ class ClientTest {
     @Test
     void aRefusalByEveryNodeIsFinal() throws Exception {
         HttpHandler expired = exchange -> reply(exchange, 401, "{}");
-        var sender = new BatchSender(Nodes.of("t", node(expired), node(expired), node(expired)), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", node(expired), node(expired), node(expired)), "ams", "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), _ -> {}))
                 .isInstanceOf(RefusedException.class);
     }
@@ -527,7 +527,7 @@ class ClientTest {
             }
         };
         var writer = new StreamWriter(
-                new BatchSender(Nodes.of("t", node), null, "m", SCHEMA), "probe", SCHEMA, spool, broken);
+                new BatchSender(Nodes.of("t", node), "ams", "m", SCHEMA), "probe", SCHEMA, spool, broken);
         assertThatThrownBy(writer::close).hasRootCauseMessage("a bug");
         assertThat(saved.headMap(12L)).hasSize(12);
     }
@@ -540,7 +540,7 @@ class ClientTest {
             else save(exchange);
         });
         var troubles = new ArrayList<IOException>();
-        new BatchSender(Nodes.of("t", node), null, "m", SCHEMA)
+        new BatchSender(Nodes.of("t", node), "ams", "m", SCHEMA)
                 .send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), troubles::add);
         assertThat(troubles.getFirst()).hasMessageContaining("413");
     }
@@ -616,7 +616,7 @@ class ClientTest {
     @Test
     void twoNodesCondemnABatchWhileTheThirdIsDown() throws Exception {
         HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
-        var sender = new BatchSender(Nodes.of("t", node(overlap), node(_ -> {}), node(overlap)), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", node(overlap), node(_ -> {}), node(overlap)), "ams", "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(empty(0), _ -> {})).hasMessageContaining("409");
     }
 
@@ -627,32 +627,11 @@ class ClientTest {
             exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
             reply(exchange, status, "{}");
         };
-        var sender = new BatchSender(Nodes.of("t", node(upgraded), node(HttpExchange::close)), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", node(upgraded), node(HttpExchange::close)), "ams", "m", SCHEMA);
         var tries = new AtomicLong();
         assertThatThrownBy(() -> sender.send(
                         empty(0), _ -> assertThat(tries.incrementAndGet()).isLessThan(5)))
                 .isInstanceOf(RefusedException.class);
-    }
-
-    @Test
-    void aSenderSpellsItsAddressesAsTheNodesDo() throws Exception {
-        var catalog = new CopyOnWriteArrayList<String>();
-        HttpHandler lent = exchange -> {
-            List<String> listed =
-                    List.of(exchange.getRequestHeaders().getFirst("Braid-Nodes").split(","));
-            exchange.getResponseHeaders().add("Braid-Nodes", "127.0.0.2:1," + String.join(",", catalog));
-            if (listed.containsAll(catalog)) save(exchange);
-            else reply(exchange, 421, "{}");
-        };
-        String[] given = {node(lent), node(lent), node(HttpExchange::close)};
-        for (int i = 0; i < given.length; i++) {
-            catalog.add(given[i].substring("http://".length()));
-            given[i] = given[i].replace("127.0.0.1", "localhost");
-        }
-        var tries = new AtomicLong();
-        new BatchSender(Nodes.of("t", given), null, "m", SCHEMA)
-                .send(empty(0), _ -> assertThat(tries.incrementAndGet()).isLessThan(20));
-        assertThat(saved).hasSize(1);
     }
 
     @Test
@@ -662,7 +641,7 @@ class ClientTest {
         for (var nodes : List.of(
                 Nodes.of("t", node(knowing), node(HttpExchange::close)),
                 Nodes.of("t", node(HttpExchange::close), node(knowing))))
-            assertThat(BatchSender.columnsOf(nodes, null, "m", "p", _ -> {})).isEqualTo("ts TIMESTAMP NOT NULL");
+            assertThat(BatchSender.columnsOf(nodes, "ams", "m", "p", _ -> {})).isEqualTo("ts TIMESTAMP NOT NULL");
     }
 
     @Test
@@ -670,13 +649,13 @@ class ClientTest {
         HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
         HttpHandler outsider = exchange -> reply(exchange, 421, "{}");
         var nodes = Nodes.of("t", node(overlap), node(overlap), node(outsider), node(outsider));
-        assertThatThrownBy(() -> new BatchSender(nodes, null, "m", SCHEMA).send(empty(0), _ -> {}))
+        assertThatThrownBy(() -> new BatchSender(nodes, "ams", "m", SCHEMA).send(empty(0), _ -> {}))
                 .hasMessageContaining("409");
     }
 
     @Test
     void anAttemptThatThrowsIsReported() {
-        var sender = new BatchSender(Nodes.of("t", "http://127.0.0.1:99999"), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", "http://127.0.0.1:99999"), "ams", "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(empty(0), cause -> {
                     throw new UncheckedIOException(cause);
                 }))
@@ -773,7 +752,7 @@ class ClientTest {
             else if (exchange.getRequestMethod().equals("POST")) save(exchange);
             else windows(100, 1).handle(exchange);
         }));
-        new BatchSender(proxy, null, "m", SCHEMA).send(empty(0), _ -> {});
+        new BatchSender(proxy, "ams", "m", SCHEMA).send(empty(0), _ -> {});
         assertThat(saved).hasSize(1);
         try (var reader = new WindowReader(proxy, "q", 100)) {
             assertThat(reader.take().window()).isEqualTo(100);
@@ -933,28 +912,5 @@ class ClientTest {
         assertThatThrownBy(writer::close).hasMessage("not synced");
         writer(node(this::save)).close();
         assertThat(savedRows()).isZero();
-    }
-
-    @Test
-    void noPositionPastRefusedRowsCountsAsSavedUntilTheyAreTakenAway() throws Exception {
-        try (var site = new MockSite()) {
-            site.refusalStatus = 400;
-            site.saves = batch -> batch.rowCount() == 0;
-            var first = site.writer(spool);
-            synchronized (first) {
-                first.keepPosition(() -> "before");
-                first.add("192.0.2.7", 1);
-                first.keepPosition(() -> "after");
-                first.keepPosition(() -> "later");
-            }
-            assertThatThrownBy(first::close).hasMessageContaining("400");
-            assertThat(first.savedPosition()).isEqualTo("before");
-            try (var second = site.writer(spool)) {
-                assertThat(second.savedPosition()).isEmpty();
-                assertThat(second.refusedBeforePosition()).hasSize(1);
-                Files.delete(second.refusedBeforePosition().getFirst());
-                assertThat(second.savedPosition()).isEqualTo("later");
-            }
-        }
     }
 }

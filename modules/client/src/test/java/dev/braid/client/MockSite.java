@@ -32,12 +32,18 @@ final class MockSite implements AutoCloseable {
     volatile long coveredUntil;
     volatile int refusalStatus = 503;
 
+    /** The JSON with which it tells its site, or nothing while it can't. */
+    volatile String site = "";
+
+    volatile String error = "";
+
     private final HttpServer server;
 
     MockSite() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::serve);
         server.createContext("/v1/streams/m/pending", exchange -> exchange.sendResponseHeaders(204, -1));
+        server.createContext("/v1/streams/m/site", this::tellSite);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
     }
@@ -47,7 +53,7 @@ final class MockSite implements AutoCloseable {
     }
 
     StreamWriter writer(Path spool, StreamWriter.Listener listener) throws IOException {
-        var sender = new BatchSender(Nodes.of("t", "http://" + address()), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", "http://" + address()), "ams", "m", SCHEMA);
         return new StreamWriter(sender, "probe", SCHEMA, spool, listener);
     }
 
@@ -74,27 +80,29 @@ final class MockSite implements AutoCloseable {
         return found;
     }
 
+    private void tellSite(HttpExchange exchange) throws IOException {
+        String answer = site;
+        exchange.sendResponseHeaders(answer.isEmpty() ? 503 : 200, 0);
+        exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+
     private void serve(HttpExchange exchange) throws IOException {
         byte[] body = exchange.getRequestBody().readAllBytes();
         var parser = new BatchParser(SCHEMA);
         Batch batch = (body[0] == '{' ? parser.json(body, 0, body.length, -1) : parser.binary(body)).batch();
-        String nodes = exchange.getRequestHeaders().getFirst("Braid-Nodes");
         boolean saving;
         synchronized (this) {
-            requests.add(
-                    nodes != null
-                            ? nodes
-                            : String.valueOf(exchange.getRequestURI().getQuery()));
+            requests.add(String.valueOf(exchange.getRequestURI().getQuery()));
             saving = saves.test(batch);
             (saving ? saved : refused).add(batch);
             notifyAll();
         }
-        if (nodes != null) exchange.getResponseHeaders().add("Braid-Site", "rtm");
         exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
         exchange.sendResponseHeaders(saving ? 200 : refusalStatus, 0);
         exchange.getResponseBody()
                 .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + ", \"covered_until\": "
-                                + coveredUntil + "}")
+                                + coveredUntil + ", \"error\": \"" + error + "\"}")
                         .getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }

@@ -104,7 +104,7 @@ class RelayTest {
     }
 
     private void sendUntil(BooleanSupplier enough) throws Exception {
-        var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), null, "m", SCHEMA);
+        var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), "ams", "m", SCHEMA);
         try (var opened = new Spool(spool, SCHEMA);
                 var sending = new SpoolSender(opened, sender, (_, _) -> {}, () -> {})) {
             sending.start();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a batch's request says apart from its body.
  *
  * @param failoverMillis 0 if it declares none
- * @param nodes the addresses that the sender was given
+ * @param listsNodes whether the sender counts on the node to tell its site from its addresses, as up to 0.6
  */
 record BatchHeaders(
         String stream,
@@ -19,7 +19,7 @@ record BatchHeaders(
         @Nullable String columns,
         int failoverMillis,
         @Nullable String idempotencyKey,
-        @Nullable String nodes) {
+        boolean listsNodes) {
     static final String BINARY_TYPE = "application/vnd.braid.batch";
 
     static BatchHeaders of(Request request, String stream) {
@@ -33,7 +33,7 @@ record BatchHeaders(
                 request.header("braid-columns"),
                 failoverMillis(request.header("braid-failover-ms")),
                 request.header("idempotency-key"),
-                request.header("braid-nodes"));
+                request.header("braid-nodes") != null);
     }
 
     /** Any other content type is read as JSON, since plain curl calls everything a form. */

@@ -273,7 +273,11 @@ final class BatchIntake {
         private void save(ParsedBatch parsed) {
             try {
                 String named = parsed.site() == null ? siteInAddress : parsed.site();
-                IngestTarget target = IngestTarget.find(backend, pass, stream, named == null ? inferSite() : named);
+                if (named == null
+                        && headers.listsNodes()
+                        && !IngestTarget.borrowers(backend, pass).isEmpty())
+                    throw new HttpError(421, "Braid-Nodes doesn't show a sender's site; name the site, as with --site");
+                IngestTarget target = IngestTarget.find(backend, pass, stream, named);
                 List<String> ownTrio = target.otherTrioOf(
                         backend.catalog().topology(), backend.self(), parsed.batch(), named != null, exchange.secure());
                 exchange.header("braid-batch-format", "3");
@@ -286,19 +290,6 @@ final class BatchIntake {
             } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
-        }
-
-        private @Nullable String inferSite() {
-            String addresses = headers.nodes();
-            if (addresses == null) return null;
-            String site = IngestTarget.siteOfNodes(backend, pass, stream, addresses);
-            if (site == null) {
-                exchange.header("braid-nodes", IngestTarget.addressesNearby(backend));
-                throw backend.onceReady(new HttpError(
-                        421, "the sender's addresses don't show which site it is at; name the site, as with --site"));
-            }
-            exchange.header("braid-site", site);
-            return site;
         }
     }
 

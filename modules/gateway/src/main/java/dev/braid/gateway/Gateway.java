@@ -1,5 +1,7 @@
 package dev.braid.gateway;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
@@ -13,6 +15,7 @@ import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.postgres.Logins;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -135,6 +138,8 @@ public final class Gateway implements HttpServer.Handler {
             if (!exchange.request().isHeadsUp)
                 throw new HttpError(404, "write this address as /v1/streams/STREAM/pending");
             batches.serve(exchange);
+        } else if (matches(path, "streams", "site")) {
+            serveSite(exchange, path.get(1));
         } else if (matches(path, "queries", "windows")) {
             eventStreams.serveOne(exchange, admitListener(exchange), path.get(1));
         } else if (path.equals(List.of("windows"))) {
@@ -164,6 +169,17 @@ public final class Gateway implements HttpServer.Handler {
             case "GET" -> exports.serve(exchange, admit.apply(Right.EXPORT_BATCHES), stream);
             default -> throw onlyMethods(exchange, "GET, POST");
         }
+    }
+
+    private void serveSite(Exchange exchange, String stream) {
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.SEND_BATCHES).requireStream(stream);
+        if (!exchange.request().method().equals("GET")) throw onlyMethods(exchange, "GET");
+        exchange.request().parameters();
+        IngestTarget.findStream(backend, stream);
+        ObjectNode answer =
+                JsonNodeFactory.instance.objectNode().put("site", backend.site().name());
+        IngestTarget.borrowers(backend, pass).forEach(answer.putArray("lends_to")::add);
+        exchange.reply(200, Json.CONTENT_TYPE, answer.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private void share(Exchange exchange, Doorkeeper.Pass pass, String stream) {

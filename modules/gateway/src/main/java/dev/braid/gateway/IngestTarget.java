@@ -1,7 +1,6 @@
 package dev.braid.gateway;
 
 import dev.braid.cluster.Buckets;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
@@ -11,18 +10,11 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.ingest.Ingest;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A stream at a site whose batches this node takes. */
 record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
-    /** Keeps a reply's headers within what proxies take. */
-    private static final int MOST_NAMED_NODES = 48;
-
     static StreamDefinition findStream(NodeView backend, String name) {
         StreamDefinition stream = backend.catalog().findStream(name);
         if (stream == null) throw backend.onceReady(new HttpError(404, "there is no stream named " + name));
@@ -48,46 +40,18 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
         throw backend.onceReady(new HttpError(421, "the batches of " + site.name() + " are taken by " + members));
     }
 
-    /**
-     * The site of a sender that names none, from the addresses that it was given. A node that sits in a neighbour's trio
-     * can't take it for its own, and gives null unless only one site fits. So no two nodes choose different sites.
-     */
-    static @Nullable String siteOfNodes(
-            NodeView backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
+    /** The other sites that have nodes of this node's site in their trios, and that the token is for. */
+    static List<String> borrowers(NodeView backend, Doorkeeper.Pass pass) {
         Topology topology = backend.catalog().topology();
-        Set<String> given =
-                Set.copyOf(Arrays.asList(addresses.toLowerCase(Locale.ROOT).split(" *, *", -1)));
-        List<Node> known = topology.nodes().stream()
-                .filter(node -> given.contains(node.http().toLowerCase(Locale.ROOT)))
-                .toList();
         String own = backend.site().name();
-        if (known.size() == given.size()
-                && known.stream().allMatch(node -> node.site().equals(own))) return own;
-        List<Site> fitting = topology.sites().stream()
-                .filter(site -> serves(topology, backend.self(), site))
-                .filter(site -> known.stream().allMatch(node -> serves(topology, node.id(), site)))
-                .toList();
-        if (fitting.size() > 1)
-            fitting = fitting.stream()
-                    .filter(site -> pass.token().covers(site.name()))
-                    .filter(site -> site.streams().contains(stream.name())
-                            || site.gainedStreams().containsKey(stream.name()))
-                    .toList();
-        return fitting.size() == 1 ? fitting.getFirst().name() : null;
-    }
-
-    /** The ingest nodes of the sites that this node serves, for a sender that knows them by other names. */
-    static String addressesNearby(NodeView backend) {
-        Topology topology = backend.catalog().topology();
         return topology.sites().stream()
-                .filter(site -> serves(topology, backend.self(), site))
-                .flatMap(site -> site.trios().stream()
-                        .flatMap(trio -> trio.members().stream())
-                        .filter(node -> serves(topology, node, site)))
-                .distinct()
-                .limit(MOST_NAMED_NODES)
-                .map(node -> topology.node(node).http())
-                .collect(Collectors.joining(","));
+                .filter(site -> !site.name().equals(own) && pass.token().covers(site.name()))
+                .filter(site -> site.trios().stream()
+                        .anyMatch(trio -> trio.members().stream()
+                                .filter(node -> !trio.guests().contains(node))
+                                .anyMatch(node -> topology.node(node).site().equals(own))))
+                .map(Site::name)
+                .toList();
     }
 
     private static boolean serves(Topology topology, NodeId node, Site site) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.ingest.ExportOutcome;
-import dev.braid.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -18,9 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node tells senders of their site, and what it does with a relay's batch. */
 class SendersTest {
@@ -38,36 +34,26 @@ class SendersTest {
         node.close();
     }
 
-    /** The ports are those of ams-2, ams-3 and rtm-1. */
-    @ParameterizedTest
-    @CsvSource({
-        "'127.0.0.1:2,127.0.0.1:4', rtm",
-        "'alias:80, 127.0.0.1:4', rtm",
-        "'127.0.0.1:2', ams",
-        "'alias:80,127.0.0.1:3', ams"
-    })
-    void aSendersAddressesShowItsSite(String others, String site) throws IOException {
-        var reply = postWithNodes(others);
-        assertThat(node.member.savedAtSites).containsExactly(site);
-        assertThat(reply.headers()).containsEntry("braid-site", site);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"127.0.0.1:2,alias:80", "127.0.0.1:5", "127.0.0.1:3,127.0.0.1:4"})
-    void addressesThatFitTwoSitesOrNoneAreRefused(String others) throws IOException {
-        var reply = postWithNodes(others);
-        assertThat(reply.status()).isEqualTo(421);
-        assertThat(reply.headers().get("braid-nodes").split(",")).contains("127.0.0.1:3", "127.0.0.1:4");
-        assertThat(node.member.saved).isEmpty();
+    @Test
+    void aNodeTellsItsSiteAndThoseThatBorrowFromIt() throws IOException {
+        assertThat(node.call("GET", BATCHES.replace("batches", "site"), INGEST, "")
+                        .body())
+                .isEqualTo("{\"site\":\"ams\",\"lends_to\":[\"rtm\"]}");
     }
 
     @Test
-    @ExpectedToFail(
-            because = "Its request is byte for byte that of one of the neighbour's own senders",
-            with = "the sites that saved it.*ams")
-    void aSmallSitesSenderThatKnowsOnlyAProxyIsNotTakenForTheNeighbours() throws IOException {
+    void aBatchIsAtTheSiteThatItNamesOrElseAtItsNodes() throws IOException {
+        node.call("POST", BATCHES + "?site=rtm", INGEST, TestNode.batch(1));
         node.call("POST", BATCHES, INGEST, TestNode.batch(1));
-        assertThat(node.member.savedAtSites).as("the sites that saved it").doesNotContain("ams");
+        assertThat(node.member.savedAtSites).containsExactly("rtm", "ams");
+    }
+
+    @Test
+    void oneThatCountsOnItsAddressesIsRefused() throws IOException {
+        String listed = "Braid-Nodes: 127.0.0.1:" + node.port + ",127.0.0.1:2,127.0.0.1:4";
+        assertThat(node.call("POST", BATCHES, INGEST, TestNode.batch(1), listed).status())
+                .isEqualTo(421);
+        assertThat(node.member.saved).isEmpty();
     }
 
     @Test
@@ -96,11 +82,6 @@ class SendersTest {
                         .body())
                 .contains("yet to arrive")
                 .doesNotContain("late_windows");
-    }
-
-    private Wire.Reply postWithNodes(String others) throws IOException {
-        return node.call(
-                "POST", BATCHES, INGEST, TestNode.batch(1), "Braid-Nodes: 127.0.0.1:" + node.port + "," + others);
     }
 
     private Wire.Reply post(Batch batch) throws IOException {

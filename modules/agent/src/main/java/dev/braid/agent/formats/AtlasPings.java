@@ -37,7 +37,8 @@ public final class AtlasPings implements Format {
 
     private static Sink withProbe(JsonNode result, Sink sink) {
         if (!result.hasNonNull("prb_id")) return sink;
-        String probe = "atlas-" + result.path("prb_id").asText();
+        if (result.path("prb_id").isContainerNode()) throw new MalformedException("prb_id must be a single value");
+        String probe = "atlas-" + Records.plainText(result.path("prb_id")).replaceFirst("\\.0+$", "");
         return values -> {
             var row = new ArrayList<@Nullable Object>(values);
             row.add(probe);
@@ -52,32 +53,40 @@ public final class AtlasPings implements Format {
                     type.isEmpty()
                             ? "this is not a RIPE Atlas result"
                             : "this is a " + type + " result, and only pings can be read");
-        String address =
-                result.path(result.hasNonNull("dst_addr") ? "dst_addr" : "addr").asText("");
+        JsonNode written = result.path(result.hasNonNull("dst_addr") ? "dst_addr" : "addr");
+        if (written.isContainerNode()) throw new MalformedException("the address must be a single value");
+        String address = written.asText("");
         boolean unresolved = address.isEmpty();
+        if (unresolved && (result.path("rcvd").asInt() > 0 || result.findValue("rtt") != null))
+            throw new MalformedException("the result has replies, and no dst_addr");
         if (unresolved) return;
         Net target = NetText.address(address);
         long millis = values.millis(result.path("timestamp").asText());
-        if (!result.has("result")) {
+        if (!result.hasNonNull("result")) {
             List<String> summary = Stream.of("min", "avg", "max")
                     .map(name -> result.path(name).asText())
                     .toList();
             int sent = count(result, "sent");
             Measurements.fromSummary(millis, target, sent, Math.min(sent, count(result, "rcvd")), summary, sink);
         }
-        for (JsonNode packet : result.path("result"))
-            if (packet.has("x")) sink.row(Measurements.row(millis, target, null));
-            else if (packet.has("rtt") && !packet.has("dup"))
-                sink.row(Measurements.row(
+        var rows = new ArrayList<List<@Nullable Object>>();
+        for (JsonNode packet : Records.list(result, "result").toList()) {
+            if (packet.has("dup") || packet.has("error")) continue;
+            if (packet.has("x")) rows.add(Measurements.row(millis, target, null));
+            else if (packet.has("rtt"))
+                rows.add(Measurements.row(
                         millis,
                         target,
                         TextValues.plainNumber(packet.path("rtt").asText())));
+            else throw new MalformedException("a packet has no rtt, and is no loss or error: " + packet);
+        }
+        for (List<@Nullable Object> row : rows) sink.row(row);
     }
 
     private static int count(JsonNode result, String name) {
-        int count = result.path(name).asInt(-1);
-        if (count < 0 || count > MOST_PACKETS)
-            throw new MalformedException(name + " must be from 0 to " + MOST_PACKETS);
-        return count;
+        String count = Records.plainText(result.path(name)).replaceFirst("\\.0+$", "");
+        if (!count.matches("\\d{1,4}") || Integer.parseInt(count) > MOST_PACKETS)
+            throw new MalformedException(name + " must be a whole number from 0 to " + MOST_PACKETS);
+        return Integer.parseInt(count);
     }
 }

@@ -60,7 +60,10 @@ public final class BgpDump implements Format {
                     default -> 8;
                 };
         if (fields.size() < needed) throw new MalformedException("the line is cut short");
+        if (peer.isBlank()) throw new MalformedException("the line has no peer");
         if (kind.equals("STATE")) {
+            if (!fields.get(5).matches("\\d{1,5}") || !fields.get(6).matches("\\d{1,5}"))
+                throw new MalformedException("a session's states must be numbers");
             if (fields.get(5).equals(ESTABLISHED) != fields.get(6).equals(ESTABLISHED))
                 changes.resetSession(millis, peer, sink);
             return;

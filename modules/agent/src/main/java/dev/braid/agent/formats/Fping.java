@@ -7,13 +7,18 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of fping's output, in which runs may follow one another or overlap. */
+/**
+ * The lines of fping's output, in which runs may follow one another or overlap. An interval report gives no rows: it doesn't say which
+ * pings it is of, and its lines are just like a run's totals.
+ */
 public final class Fping implements Format {
     private static final String TIME = "(?:[\\d.]++(?:e[+-]\\d++)?)";
     private static final Pattern LINE = Pattern.compile("(?:\\[([^]]+)] +)?(\\S+)(?: +\\((\\S+)\\))? +: +(.*)");
@@ -24,7 +29,10 @@ public final class Fping implements Format {
             Pattern.compile("xmt/rcv/%\\w+ = (\\d{1,7})/(\\d{1,7})/\\d+%(?:, outage\\(ms\\) = -?\\d+)?"
                     + "(?:, min/avg/max = (-?#)/(-?#)/(-?#))?".replace("#", TIME));
     private static final Pattern EVERY_TIME = Pattern.compile("(?:#|-)(?: ++(?:#|-))*+".replace("#", TIME));
-    private static final Pattern HEADER = Pattern.compile("\\[(\\d\\d):(\\d\\d):(\\d\\d)]");
+
+    /** It begins a report, and may land within the line of another fping. */
+    private static final Pattern HEADER = Pattern.compile("\\[\\d\\d:\\d\\d:\\d\\d]$");
+
     private static final Pattern FRACTIONAL = Pattern.compile("\\d{10}\\.\\d{1,9}");
     private static final Pattern CTIME = Pattern.compile("\\w{3} (\\w{3}) +(\\d+) ([\\d:]+) (\\d{4})");
 
@@ -44,14 +52,18 @@ public final class Fping implements Format {
 
     private static final String NOT_FPING = "this is not the output of fping with -c, -C or -l, and without -J or -N";
 
-    private final TextValues values;
-    private final BooleanSupplier isCumulative;
-    private final FpingMemory memory;
+    private static final String REPORTS =
+            "fping's interval reports, from -Q or SIGQUIT, don't say which pings they are of."
+                    + " Run fping -l -A -D without them, or give the agent --targets FILE";
 
-    /** @param isCumulative whether the command of a running fping asks for cumulative reports */
-    public Fping(TextValues values, BooleanSupplier isCumulative, FpingMemory memory) {
-        this.memory = memory;
-        this.isCumulative = isCumulative;
+    /** Ends a live input too, whose further lines would be of no use. */
+    private static final class OnlyReports extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final TextValues values;
+
+    public Fping(TextValues values) {
         this.values = values;
     }
 
@@ -59,78 +71,60 @@ public final class Fping implements Format {
     public void read(BufferedReader text, Sink sink) throws IOException {
         var reading = new Reading(sink);
         try {
-            Records.allLines(text, sink, line -> {
-                if (line.isEmpty()) reading.blankLine();
-                else reading.line(line);
-                if (sink.isLive() && !text.ready()) reading.reports.inputRunsDry();
-            });
-            reading.finish();
-        } catch (FpingIntervals.Cumulative e) {
-            throw new MalformedException(String.valueOf(e.getMessage()));
+            Records.allLines(text, sink, reading::line);
+        } catch (OnlyReports _) {
+            throw new MalformedException(REPORTS);
         }
+        if (reading.anyRemark && !reading.anyPing) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
     }
 
     private final class Reading {
         private final Sink sink;
         private final FpingLines lines;
-        private final FpingLedger ledger;
-        private final FpingReports reports;
+
+        /** Those whose totals have come since the last blank line, or null if a ping's line has come since. */
+        private @Nullable Set<Net> totalled;
+
         private @Nullable Long millis;
-        private boolean anyReport;
+        private boolean anyPing;
+        private boolean anyOwnLine;
         private boolean anyRemark;
-        private boolean afterStatistics;
+        private boolean anyHeader;
+
+        /** The input began within the run whose totals these are. */
+        private boolean beganWithTotals;
 
         Reading(Sink sink) {
             this.sink = sink;
-            lines = new FpingLines(sink, () -> millis);
-            ledger = new FpingLedger(sink, () -> millis, memory.hadOpenRun);
-            reports = new FpingReports(ledger, lines, () -> sink.isLive() && isCumulative.getAsBoolean());
-        }
-
-        void blankLine() throws IOException {
-            // Those of -s end in one, too.
-            if (afterStatistics) return;
-            if (lines.awaitsTotals()) reports.close();
-            lines.blankLine();
+            lines = new FpingLines(sink);
         }
 
         void line(String written) throws IOException {
-            try {
-                parse(written);
-            } catch (MalformedException e) {
-                // A header may have landed within the line of another fping.
-                Matcher header = HEADER.matcher(written);
-                if (header.find()) header(header);
-                lines.unreadableLine();
-                ledger.unreadableLine();
-                throw e;
+            if (written.isEmpty()) {
+                lines.blankLine();
+                totalled = new HashSet<>();
+                beganWithTotals |= anyOwnLine ? !lines.hasSeenAStart : !anyPing && sink.isLive();
+                return;
             }
-        }
-
-        private void parse(String written) throws IOException {
-            String line = OTHER_ADDRESS.matcher(written).replaceAll("").strip();
-            Matcher header = HEADER.matcher(line);
+            Matcher header = HEADER.matcher(written);
+            if (header.find()) {
+                anyHeader = true;
+                lines.header();
+            }
+            String line = OTHER_ADDRESS
+                    .matcher(header.replaceFirst(""))
+                    .replaceAll("")
+                    .strip();
             Matcher parts = LINE.matcher(line);
-            afterStatistics = line.endsWith("(elapsed real time)");
-            if (header.matches()) header(header);
-            else if (parts.matches() && read(parts)) anyReport = true;
+            if (parts.matches() && read(parts)) anyPing = true;
             else if (!ROUTINE.matcher(line).matches()) remark(line);
         }
 
-        private void header(Matcher time) throws IOException {
-            memory.reportBegins();
-            reports.header(3600 * number(time, 1) + 60 * number(time, 2) + number(time, 3));
-        }
-
-        void finish() throws IOException {
-            if (reports.inputEnds()) memory.everyRunHasEnded();
-            lines.endSummaries();
-            if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
-        }
-
         private void remark(String line) {
-            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find())
+            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find()) {
+                lines.unreadableLine();
                 throw new MalformedException(NOT_FPING);
+            }
             anyRemark = true;
             sink.remark(line);
         }
@@ -142,13 +136,54 @@ public final class Fping implements Format {
             Matcher summary = SUMMARY.matcher(report);
             if (ping.matches()) {
                 Net target = target(parts);
-                reports.interrupt(target);
-                lines.ping(target, ping(ping, parts.group(1)));
-            } else if (summary.matches()) reports.line(summary(target(parts), summary));
-            else if (EVERY_TIME.matcher(report).matches())
-                reports.everyTime(target(parts), List.of(report.split(" +")));
+                anyOwnLine = true;
+                beganWithTotals = false;
+                totalled = null;
+                lines.ping(parts.group(1) == null ? null : millis, target, ping(ping, parts.group(1)));
+            } else if (summary.matches()) summary(target(parts), summary);
+            else if (EVERY_TIME.matcher(report).matches()) everyTime(target(parts), List.of(report.split(" +")));
             else return false;
             return true;
+        }
+
+        private void summary(Net target, Matcher summary) throws IOException {
+            int sent = number(summary, 1);
+            int received = Math.min(sent, number(summary, 2));
+            if (received > 0 && summary.group(3) == null) throw new MalformedException("the summary is cut short");
+            if (anyHeader && !lines.mayHaveEnded(target)) {
+                if (!lines.awaitsTotalsOf(target) && !anyOwnLine) throw new OnlyReports();
+                throw new MalformedException(REPORTS);
+            }
+            if (isOfOwnLines(target, sent, received)) return;
+            List<String> times = Arrays.asList(summary.group(3), summary.group(4), summary.group(5));
+            Measurements.fromSummary(timeOfTotals(target, received), target, sent, received, times, sink);
+        }
+
+        private void everyTime(Net target, List<String> times) throws IOException {
+            int received = times.size() - Collections.frequency(times, "-");
+            if (isOfOwnLines(target, times.size(), received)) return;
+            Long when = timeOfTotals(target, received);
+            for (String time : times)
+                sink.row(Measurements.row(when, target, time.equals("-") ? null : TextValues.plainNumber(time)));
+        }
+
+        private boolean isOfOwnLines(Net target, int sent, int received) throws IOException {
+            if (lines.awaitsTotalsOf(target)) {
+                if (totalled != null) totalled.add(target);
+                lines.totals(millis, target, sent, received);
+                return true;
+            }
+            if (totalled != null && totalled.contains(target)) beganWithTotals = false;
+            if (beganWithTotals && (anyOwnLine || received > 0) && totalled != null && totalled.add(target))
+                throw new MalformedException(
+                        "these are the totals of pings whose own lines came before the input began");
+            return false;
+        }
+
+        /** A quiet run's have no time. Those of a target that couldn't be sent to have their run's. */
+        private @Nullable Long timeOfTotals(Net target, int received) {
+            boolean isOfLastRun = totalled != null && received == 0 && totalled.add(target);
+            return isOfLastRun || !sink.isLive() ? millis : null;
         }
 
         private FpingSequence.Ping ping(Matcher ping, @Nullable String stamp) {
@@ -171,17 +206,10 @@ public final class Fping implements Format {
                 return NetText.address(
                         parts.group(parts.group(3) == null ? 2 : 3).replaceFirst("%.*", ""));
             } catch (MalformedException e) {
+                lines.unreadableLine();
                 throw new MalformedException(e.getMessage() + "; run fping with -A to get addresses");
             }
         }
-    }
-
-    private static FpingSummary summary(Net target, Matcher summary) {
-        int sent = number(summary, 1);
-        int received = Math.min(sent, number(summary, 2));
-        if (received > 0 && summary.group(3) == null) throw new MalformedException("the summary is cut short");
-        List<String> times = Arrays.asList(summary.group(3), summary.group(4), summary.group(5));
-        return new FpingSummary(target, sent, received, times);
     }
 
     private static int number(Matcher matcher, int group) {

@@ -4,137 +4,98 @@ import dev.braid.frame.Net;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the rows of pings that have lines of their own, and knows the summaries that only repeat those. It goes by target
- * and not by run, since runs may overlap, or be killed before their summary. See journal/connectors-0.6.md.
+ * Makes the rows of pings that have lines of their own, and of the losses that only their run's totals show. It goes by target and
+ * not by run, since runs may overlap, or be killed before their totals. See journal/fping-reports.md.
  */
 final class FpingLines {
-    /** What has come since the last ping's line. */
-    private static final class Summaries {
-        final Set<Net> totalled = new HashSet<>();
+    /** A target's lines that no totals have accounted for. */
+    private static final class Target {
+        final FpingSequence sequence;
 
-        /** No blank line vouches for these targets' totals. */
-        final Set<Net> supposed = new HashSet<>();
+        /** An earlier agent may have read its first pings. */
+        final boolean beganUnseen;
 
-        final Set<FpingSummary> reported = new HashSet<>();
-        int headers;
-        boolean afterBlankLine;
-        boolean inAnotherRun;
-        boolean inDoubt;
+        long replies;
+        long losses;
+
+        /** fping prints a blank line between a run's pings and its totals. */
+        boolean mayHaveEnded;
+
+        Target(boolean beganUnseen) {
+            this.beganUnseen = beganUnseen;
+            sequence = new FpingSequence(beganUnseen);
+        }
     }
 
     private final Format.Sink sink;
-    private final Supplier<@Nullable Long> millis;
-    private final Map<Net, FpingTally> tallies = new HashMap<>();
-    private final Map<Net, FpingSequence> sequences = new HashMap<>();
+    private final Map<Net, Target> targets = new HashMap<>();
 
-    /** Their pings' numbers show that lines are missing, so a summary may have more replies than were seen. */
-    private final Set<Net> withGaps = new HashSet<>();
+    /** Whether any run's first ping has had a line. */
+    boolean hasSeenAStart;
 
-    private Summaries since = new Summaries();
-
-    FpingLines(Format.Sink sink, Supplier<@Nullable Long> millis) {
+    FpingLines(Format.Sink sink) {
         this.sink = sink;
-        this.millis = millis;
     }
 
-    void ping(Net target, FpingSequence.Ping ping) throws IOException {
-        // A run that goes on shows that the reports were its own.
-        if (ping.number() > 0) since.reported.clear();
-        endSummaries();
-        FpingSequence sequence = sequences.computeIfAbsent(target, _ -> new FpingSequence());
-        FpingTally tally = tallies.computeIfAbsent(target, _ -> new FpingTally());
-        if (ping.number() > tally.pings()) withGaps.add(target);
-        String time = ping.time();
-        FpingSummary one = FpingSummary.ofEach(target, List.of(time == null ? FpingSummary.LOST : time));
-        switch (sequence.take(ping)) {
-            case NEW -> {
-                row(target, time);
-                tally.add(one);
-            }
-            // The totals count it too.
-            case DUPLICATE -> tally.add(one);
-            case GIVEN_UP -> {
-                if (time != null)
-                    sink.bad(new MalformedException("a reply came so late that its ping has counted as lost"));
-            }
-        }
-        for (FpingSequence.Ping mistaken : sequence.takeMistaken()) row(target, mistaken.time());
-        int unsent = sequence.giveUp(ping.millis());
-        Measurements.fromSummary(millis.get(), target, unsent, 0, List.of(), sink);
-        tally.losses += unsent;
+    void ping(@Nullable Long millis, Net address, FpingSequence.Ping ping) throws IOException {
+        hasSeenAStart |= ping.number() == 0;
+        if (targets.get(address) instanceof Target ended && ended.mayHaveEnded && ended.sequence.isOfNextRun(ping))
+            targets.remove(address);
+        Target target = targets.computeIfAbsent(address, _ -> new Target(!hasSeenAStart));
+        target.mayHaveEnded = false;
+        FpingSequence.Verdict verdict = target.sequence.take(ping);
+        if (verdict == FpingSequence.Verdict.NEW) row(millis, address, ping.time());
+        // The totals count a duplicate too.
+        if (verdict != FpingSequence.Verdict.GIVEN_UP && ping.time() == null) target.losses++;
+        if (verdict != FpingSequence.Verdict.GIVEN_UP && ping.time() != null) target.replies++;
+        for (FpingSequence.Ping mistaken : target.sequence.takeMistaken()) row(millis, address, mistaken.time());
+        for (int unsent = target.sequence.giveUp(ping.millis()); unsent > 0; unsent--, target.losses++)
+            row(millis, address, null);
+        if (verdict == FpingSequence.Verdict.GIVEN_UP && ping.time() != null)
+            throw new MalformedException("a reply came so late that its ping has counted as lost");
+        if (verdict == FpingSequence.Verdict.DOUBTFUL)
+            throw new MalformedException("this is a duplicate reply, or its target is listed twice. Give fping -D");
     }
 
-    private void row(Net target, @Nullable String time) throws IOException {
-        sink.row(Measurements.row(millis.get(), target, time == null ? null : TextValues.plainNumber(time)));
+    private void row(@Nullable Long millis, Net address, @Nullable String time) throws IOException {
+        sink.row(Measurements.row(millis, address, time == null ? null : TextValues.plainNumber(time)));
     }
 
     void unreadableLine() {
-        sequences.values().forEach(FpingSequence::mayLackLines);
+        targets.values().forEach(target -> target.sequence.mayLackLines());
     }
 
-    /** fping prints one before its final summary only if it has a line for each ping. */
     void blankLine() {
-        since.afterBlankLine = true;
-        since.inAnotherRun = false;
-        since.reported.clear();
+        targets.values().forEach(target -> target.mayHaveEnded = true);
     }
 
     void header() {
-        since.afterBlankLine = false;
-        since.headers++;
+        targets.values().forEach(target -> target.mayHaveEnded = false);
     }
 
-    boolean awaitsTotals() {
-        return !tallies.isEmpty();
+    boolean awaitsTotalsOf(Net address) {
+        return targets.containsKey(address);
     }
 
-    /** Whether a report's line is of pings that had their own lines, as on SIGQUIT. */
-    boolean takesReport(FpingSummary line) {
-        if (since.inAnotherRun || !(tallies.get(line.target()) instanceof FpingTally tally)) return false;
-        boolean hasNews = since.headers > 1 && line.sent() > 0 && !since.reported.contains(line);
-        since.inAnotherRun = hasNews || !(tally.couldHaveRepliesOf(line) || withGaps.contains(line.target()));
-        if (!since.inAnotherRun) since.reported.add(line);
-        return !since.inAnotherRun;
+    boolean mayHaveEnded(Net address) {
+        return targets.get(address) instanceof Target target && target.mayHaveEnded;
     }
 
-    /** The same for a line of a final summary. It adds the lost pings, which have no lines before version 5. */
-    boolean takesTotal(FpingSummary total) throws IOException {
-        Net target = total.target();
-        if (since.inAnotherRun || !(tallies.get(target) instanceof FpingTally tally)) return false;
-        boolean vouched = since.totalled.add(target) && since.afterBlankLine;
-        since.inAnotherRun = !vouched && !tally.couldHaveRepliesOf(total) && !withGaps.contains(target);
-        if (since.inAnotherRun) return false;
-        if (!vouched) since.supposed.add(target);
-        int unseenLosses = Math.max(0, total.lost() - tally.losses);
-        if (total.received() > tally.replies) since.inDoubt = true;
-        else Measurements.fromSummary(millis.get(), target, unseenLosses, 0, List.of(), sink);
-        since.inDoubt |= !vouched && tally.losses > 0 && unseenLosses > 0;
-        tally.remove(total);
-        sequences.remove(target);
-        if (tally.pings() == 0) {
-            tallies.remove(target);
-            withGaps.remove(target);
-        }
-        return true;
-    }
-
-    /** Complains if a summary that was passed over may have had pings of its own. */
-    void endSummaries() {
-        boolean doubted = since.inDoubt
-                || !since.reported.isEmpty()
-                || since.supposed.stream().anyMatch(tallies::containsKey);
-        since = new Summaries();
-        if (doubted)
-            sink.bad(
-                    new MalformedException("a summary doesn't match the pings' own lines, so some pings may be missing."
-                            + " Lines were lost, or an fping was killed before another began; stop it with SIGINT"));
+    /** Adds the losses that have no lines: of pings that couldn't be sent, and before fping 5 of all. */
+    void totals(@Nullable Long millis, Net address, int sent, int received) throws IOException {
+        if (!(targets.get(address) instanceof Target target)) return;
+        boolean matches = target.mayHaveEnded && !target.beganUnseen && received <= target.replies;
+        for (int lost = sent - received; matches && lost > target.losses; lost--) row(millis, address, null);
+        // What is left is of the target's other mentions.
+        target.replies = Math.max(0, target.replies - received);
+        target.losses = Math.max(0, target.losses - (sent - received));
+        if (target.sequence.endMention() || target.replies + target.losses == 0) targets.remove(address);
+        if (!matches)
+            throw new MalformedException("these totals don't match the pings' own lines, so some pings may be missing."
+                    + " Lines were lost, or an fping was killed before another began; stop it with SIGINT");
     }
 }

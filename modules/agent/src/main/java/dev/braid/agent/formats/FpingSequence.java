@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ final class FpingSequence {
     enum Verdict {
         NEW,
         DUPLICATE,
+        /** It may be either, and counts as a duplicate unless later lines show otherwise. */
+        DOUBTFUL,
         GIVEN_UP
     }
 
@@ -64,15 +67,34 @@ final class FpingSequence {
 
     private boolean mayLackLines;
 
+    private int endedMentions;
+
+    /** @param mayLackLines whether pings before the first line may have had lines too */
+    FpingSequence(boolean mayLackLines) {
+        this.mayLackLines = mayLackLines;
+    }
+
+    /** Takes note of a line of totals, and returns whether each mention has had one. */
+    boolean endMention() {
+        return ++endedMentions >= Math.max(mentions, linesOfLast);
+    }
+
+    boolean isOfNextRun(Ping ping) {
+        return endedMentions > 0
+                || (ping.number() == 0 && next > 1 && !skipped.containsKey(0L) && !givenUp.contains(0L));
+    }
+
     Verdict take(Ping ping) {
         long number = ping.number();
         if (last != null && last.number() == number) {
             if (!couldRepeat(last, ping)) {
                 mentions = Math.max(mentions, number == 0 ? 0 : linesOfLast + 1);
                 wereMentions = true;
+            } else if (number == 0 && ping.stamp() == null && Objects.equals(last.time(), ping.time())) {
+                doubt(ping);
+                return Verdict.DOUBTFUL;
             } else if (number == 0 ? isNoFirstReply(last, ping) : (mentions > 0 && linesOfLast >= mentions)) {
-                if (duplicates.size() == MOST_DOUBTED) duplicates.removeFirst();
-                duplicates.add(ping);
+                doubt(ping);
                 return Verdict.DUPLICATE;
             }
         }
@@ -88,6 +110,11 @@ final class FpingSequence {
         mayLackLines = false;
         skipped.remove(number);
         return givenUp.remove(number) && number > 0 ? Verdict.GIVEN_UP : Verdict.NEW;
+    }
+
+    private void doubt(Ping ping) {
+        if (duplicates.size() == MOST_DOUBTED) duplicates.removeFirst();
+        duplicates.add(ping);
     }
 
     /** Returns how many skipped pings are now known to be lost. */

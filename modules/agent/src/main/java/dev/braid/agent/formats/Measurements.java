@@ -2,6 +2,7 @@ package dev.braid.agent.formats;
 
 import dev.braid.frame.Net;
 import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -14,10 +15,14 @@ public final class Measurements {
     public static final String STREAM = "measurements";
     public static final Schema SCHEMA = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT");
 
+    private static final BigDecimal MOST_MILLIS = BigDecimal.valueOf(Long.MAX_VALUE / 1000);
+
     private Measurements() {}
 
     /** A reply takes at least a microsecond, and a lost packet has no time. */
     static List<@Nullable Object> row(@Nullable Long millis, Net target, @Nullable BigDecimal rttMillis) {
+        if (rttMillis != null && rttMillis.abs().compareTo(MOST_MILLIS) > 0)
+            throw new MalformedException(rttMillis + " ms is no round trip");
         return Arrays.asList(
                 millis,
                 target,

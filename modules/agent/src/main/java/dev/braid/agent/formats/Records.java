@@ -12,6 +12,7 @@ import dev.braid.frame.JsonSyntax;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits text into records, and adds the line number to what a handler complains of. */
@@ -97,6 +98,13 @@ public final class Records {
         } catch (NumberFormatException e) {
             throw new JsonParseException(json, "a number is out of range", e);
         }
+    }
+
+    /** The elements of a field that may be left out. */
+    static Stream<JsonNode> list(JsonNode object, String name) {
+        if (object.hasNonNull(name) && !object.path(name).isArray())
+            throw new MalformedException(name + " must be a list");
+        return object.path(name).valueStream();
     }
 
     /** A value's text, with a number written out in digits unless its exponent would make that endless. */

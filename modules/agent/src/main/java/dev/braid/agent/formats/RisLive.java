@@ -51,13 +51,17 @@ public final class RisLive implements Format {
     private void readUpdate(JsonNode update, Sink sink) throws IOException {
         long millis = millis(update);
         String peer = peer(update);
-        String path = update.path("path").valueStream().map(RisLive::hop).collect(Collectors.joining(" "));
-        for (Net prefix : prefixes(update.path("withdrawals").valueStream()))
+        String path = Records.list(update, "path").map(RisLive::hop).collect(Collectors.joining(" "));
+        List<Net> announced = prefixes(Records.list(update, "announcements").flatMap(RisLive::prefixesOf));
+        for (Net prefix : prefixes(Records.list(update, "withdrawals")))
             changes.withdraw(millis, peer, new BgpRoute(prefix, ""), sink);
-        for (Net prefix : prefixes(update.path("announcements")
-                .valueStream()
-                .flatMap(nextHop -> nextHop.path("prefixes").valueStream())))
-            changes.announce(millis, peer, new BgpRoute(prefix, ""), path, sink);
+        if (!announced.isEmpty() && !update.has("path")) throw new MalformedException("the announcement has no path");
+        for (Net prefix : announced) changes.announce(millis, peer, new BgpRoute(prefix, ""), path, sink);
+    }
+
+    private static Stream<JsonNode> prefixesOf(JsonNode announcement) {
+        if (!announcement.has("prefixes")) throw new MalformedException("an announcement has no prefixes");
+        return Records.list(announcement, "prefixes");
     }
 
     private long millis(JsonNode message) {
@@ -66,6 +70,7 @@ public final class RisLive implements Format {
 
     /** One address may have sessions with several collectors. */
     private static String peer(JsonNode message) {
+        if (message.path("peer").isContainerNode()) throw new MalformedException("peer must be a single value");
         String collector = message.path("host").asText().replace(".ripe.net", "");
         return (collector.isEmpty() ? "" : collector + "/")
                 + message.path("peer").asText();
@@ -83,6 +88,10 @@ public final class RisLive implements Format {
     private static String hop(JsonNode hop) {
         if (hop.isArray()) return hop.valueStream().map(RisLive::hop).collect(Collectors.joining(",", "{", "}"));
         // Tools that resave JSON may write every number with a fraction.
-        return hop.isNumber() ? Records.plainText(hop).replaceFirst("\\.0+$", "") : hop.asText();
+        String text = Records.plainText(hop);
+        if (hop.isNumber() && text.matches("\\d+(\\.0+)?")) return text.replaceFirst("\\.0+$", "");
+        // As a number, the dotted 1.10 may have become 1.1.
+        if (hop.isTextual() && !text.isBlank()) return text;
+        throw new MalformedException("the path has " + hop + ", which is no AS number");
     }
 }

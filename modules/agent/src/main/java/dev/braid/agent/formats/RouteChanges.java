@@ -80,10 +80,8 @@ public final class RouteChanges {
                 .toList());
     }
 
-    /** A path that ends in a set or a confederation has no single origin. */
     void announce(long millis, String peer, BgpRoute route, String path, Format.Sink sink) throws IOException {
-        String last = path.substring(path.lastIndexOf(' ') + 1);
-        Long origin = last.matches("\\d{1,10}") ? Long.valueOf(last) : null;
+        Long origin = AsPaths.origin(path);
         List<@Nullable Object> row = row(millis, peer, route, "announce", origin, path.isEmpty() ? null : path);
         // Now, while its line is known. A replay makes the change much later.
         RowValues.append(checked, row);

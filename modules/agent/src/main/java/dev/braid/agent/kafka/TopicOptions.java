@@ -18,19 +18,11 @@ public final class TopicOptions {
     @Option(names = "--from-beginning", description = "A new group starts at the oldest record, not at the next.")
     boolean fromBeginning;
 
+    /** Every agent takes its group over, and needs no read token for that. */
     @Option(
-            names = "--take-over",
-            paramLabel = "READER",
-            description = "Goes on after an agent that is gone with its spool.")
-    @Nullable
-    String takenOver;
-
-    @Option(
-            names = "--read-token-file",
-            paramLabel = "FILE",
-            description =
-                    "A read token, with which --take-over finds the rows that are saved. Default: the agent's token.")
-    public @Nullable Path readTokenFile;
+            names = {"--take-over", "--read-token-file"},
+            hidden = true)
+    String[] needless = {};
 
     @Option(names = "--kafka-settings", paramLabel = "FILE", description = "Client properties, such as for TLS.")
     @Nullable

@@ -1,0 +1,46 @@
+package dev.braid.agent.kafka;
+
+import dev.braid.wire.MalformedException;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a run goes on. Only a group that nobody has used skips a topic's past, and offsets of unknown meaning are refused.
+ *
+ * @param skipsThePast whether partitions with no place start at their end
+ */
+record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast) {
+    static StartingPoint of(
+            Checkpoint committed, @Nullable Checkpoint spooled, String cluster, String topicId, TopicOptions options) {
+        boolean hasOffsets = !committed.partitions().isEmpty();
+        boolean isOwn = spooled != null && (!hasOffsets || spooled.reader().equals(committed.reader()));
+        Checkpoint chosen = spooled != null && isOwn && knowsMore(spooled, committed) ? spooled : committed;
+        String reader =
+                spooled != null && isOwn ? spooled.reader() : UUID.randomUUID().toString();
+        String reset = "kafka-consumer-groups --reset-offsets --group " + options.group + " --topic " + options.topic;
+        if (!chosen.topicId().isEmpty() && !chosen.topicId().equals(topicId)) {
+            if (chosen.isIn(cluster) || (!hasOffsets && options.fromBeginning))
+                return new StartingPoint(
+                        new Checkpoint(topicId, reader, Checkpoint.STOPPED, null, Map.of(), Map.of()), reader, false);
+            throw new MalformedException("the group " + options.group + " last read another topic of the name "
+                    + options.topic + ", as when a topic is mirrored or made again. Say where to go on, with " + reset
+                    + (hasOffsets ? " --to-current or --to-earliest" : ", or with --from-beginning"));
+        }
+        if (chosen.note() == null && !chosen.state().equals(Checkpoint.STOPPED))
+            throw new MalformedException("an agent of an earlier release reads for the group " + options.group
+                    + ", or didn't stop cleanly. Use its spool. If that is lost, let the earlier release take over and stop, or run "
+                    + reset + " --to-current, after which its last records count twice");
+        return new StartingPoint(chosen, reader, chosen.partitions().isEmpty() && !options.fromBeginning);
+    }
+
+    private static boolean knowsMore(Checkpoint spooled, Checkpoint committed) {
+        if (spooled.note() != null || committed.note() != null) return spooled.number() > committed.number();
+        // Earlier releases committed a second behind their spools, and not at all during a take-over.
+        return !committed.state().equals("TAKING_OVER")
+                && committed.partitions().entrySet().stream()
+                        .noneMatch(each -> spooled.partitions()
+                                .getOrDefault(each.getKey(), each.getValue())
+                                .isBefore(each.getValue()));
+    }
+}

@@ -1,0 +1,115 @@
+package dev.braid.agent.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The agent is in the cluster "here", whose topic has the id "id". */
+class StartingPointTest {
+    @TempDir
+    Path spool;
+
+    private final TopicOptions options = new TopicOptions();
+
+    StartingPointTest() {
+        options.topic = "t";
+        options.group = "g";
+    }
+
+    private StartingPoint start(Map<Integer, OffsetAndMetadata> offsets) throws IOException {
+        return StartingPoint.of(
+                Checkpoint.of(offsets), SpooledCheckpoint.read(spool, options, "id"), "here", "id", options);
+    }
+
+    private long offsetAfter(OffsetAndMetadata committed) throws IOException {
+        return start(Map.of(0, committed)).checkpoint().partitions().get(0).offset();
+    }
+
+    private static Checkpoint checkpoint(String cluster, String topicId, String reader, long offset) {
+        var note = new Checkpoint.Note(offset, cluster, "ams", "a", 0, null);
+        return new Checkpoint(topicId, reader, "READING", note, Map.of(0, new Place(offset, 0, null)), Map.of());
+    }
+
+    private static OffsetAndMetadata committed(Checkpoint checkpoint) throws IOException {
+        return checkpoint.offsetOf(0, checkpoint.partitions().get(0), checkpoint.note());
+    }
+
+    @Test
+    void noDrawnGroupWithOffsetsIsTakenForANewOne() throws IOException {
+        var random = new Random(60);
+        List<OffsetAndMetadata> kinds = List.of(
+                new OffsetAndMetadata(7),
+                new OffsetAndMetadata(7, "another program's"),
+                new OffsetAndMetadata(7, "braid STOPPED r 0"),
+                new OffsetAndMetadata(7, "braid STOPPED r 0 id 5:a"),
+                new OffsetAndMetadata(7, "braid STOPPED r 0 mirrored 5:a"),
+                new OffsetAndMetadata(7, "braid READING r 0 id 5:a"),
+                committed(checkpoint("here", "id", "r", 7)),
+                committed(checkpoint("there", "mirrored", "r", 7)));
+        for (int draw = 0; draw < 200; draw++) {
+            var offsets = new HashMap<Integer, OffsetAndMetadata>();
+            for (int partition = random.nextInt(3); partition >= 0; partition--)
+                offsets.put(partition, kinds.get(random.nextInt(kinds.size())));
+            options.fromBeginning = random.nextBoolean();
+            try {
+                StartingPoint start = start(offsets);
+                assertThat(start.skipsThePast()).isFalse();
+                assertThat(start.checkpoint().partitions().values())
+                        .hasSameSizeAs(offsets.values())
+                        .allMatch(place -> place.offset() == 7);
+            } catch (MalformedException refusal) {
+                assertThat(offsets.toString()).containsAnyOf("mirrored", "READING r 0 id 5:a");
+                assertThat(refusal).hasMessageContaining("--reset-offsets");
+            }
+        }
+    }
+
+    @Test
+    void aTopicThatWasMadeAgainIsReadWholeAndAMirroredOneIsRefused() throws IOException {
+        assertThat(start(Map.of()).skipsThePast()).isTrue();
+        StartingPoint start = start(Map.of(0, committed(checkpoint("here", "old", "r", 7))));
+        assertThat(start.checkpoint().partitions()).isEmpty();
+        assertThat(start.skipsThePast()).isFalse();
+        new SpooledCheckpoint("t", "g", checkpoint("here", "old", "r", 7)).write(spool);
+        assertThat(start(Map.of()).skipsThePast()).isFalse();
+        new SpooledCheckpoint("t", "g", checkpoint("there", "old", "r", 7)).write(spool);
+        assertThatThrownBy(() -> start(Map.of())).hasMessageContaining("mirrored");
+        assertThatThrownBy(() -> offsetAfter(committed(checkpoint("there", "old", "r", 7))))
+                .hasMessageContaining("mirrored");
+    }
+
+    @Test
+    void aSpoolMakesUpForLostCommitsOnlyIfTheyWereItsOwn() throws IOException {
+        new SpooledCheckpoint("t", "g", checkpoint("here", "id", "r", 9)).write(spool);
+        assertThat(offsetAfter(committed(checkpoint("here", "id", "r", 7)))).isEqualTo(9);
+        assertThat(offsetAfter(committed(checkpoint("here", "id", "r", 11)))).isEqualTo(11);
+        assertThat(offsetAfter(committed(checkpoint("here", "id", "heir", 7)))).isEqualTo(7);
+        assertThat(offsetAfter(new OffsetAndMetadata(3))).isEqualTo(3);
+        assertThat(start(Map.of()).checkpoint().partitions()).containsEntry(0, new Place(9, 0, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"topic\":\"t\","})
+    void theSpoolsOfEarlierReleasesGoOn(String topic) throws IOException {
+        Files.writeString(spool.resolve("bookmark"), "1-2.batch\n{" + topic + """
+                "topicId":"id","group":"g","reader":"r","partitions":{"0":{"offset":9,"rows":2,"epoch":0}}}""");
+        var killed = new OffsetAndMetadata(7, topic.isEmpty() ? "braid READING r 0" : "braid READING r 0 id 5:a");
+        assertThat(start(Map.of(0, killed)).checkpoint().partitions()).containsEntry(0, new Place(9, 2, 0));
+        assertThat(offsetAfter(new OffsetAndMetadata(3))).isEqualTo(3);
+        assertThat(offsetAfter(new OffsetAndMetadata(12, "braid STOPPED heir 0 id 5:a")))
+                .isEqualTo(12);
+    }
+}
