@@ -13,6 +13,10 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [agent-vouching](agent-vouching.md) | Gaps and routes after a lost feed, fping's reports, a client's backlog, and odd host names |
 | [connectors-0.6](connectors-0.6.md) | Runs of fping that overlap, types that come with a window, and what a spool may call done |
 | [kafka-take-over](kafka-take-over.md) | How an agent goes on after one that is lost with its spool, and counts nothing twice |
+| [kafka-parcels](kafka-parcels.md) | What replaced that: the group names each batch before it leaves |
+| [own-times](own-times.md) | Why a backlog keeps its times, how it travels, and values that can't be read |
+| [fping-reports](fping-reports.md) | Why interval reports give no rows, and how the agent runs fping itself |
+| [naming-sites](naming-sites.md) | How a sender and its spool know their site |
 | [swaps](swaps.md) | A write that holds only if its row is unchanged, in tables that have no leader |
 | [feeds](feeds.md) | What the agent makes of other tools' output |
 | [pieces](pieces.md) | Large batches in pieces: a heap dump, and stamps that need no second copy |
