@@ -16,9 +16,10 @@ need(console.flows(), "no windows flow")
 send(-1)
 need(CONTROL or eventually(lambda: console.end, 120), "the query was not stopped")
 time.sleep(10)
-for process in c.processes.values():
-    process.send_signal(signal.SIGQUIT)  # The JVM prints its threads.
-need(eventually(lambda: len(c.logged("JNI global refs")) == len(c.nodes)), "the threads were not listed")
+jvms = [pid for process in c.processes.values() for pid in (process.pid, *children(process))]
+for pid in jvms:
+    os.kill(pid, signal.SIGQUIT)  # It prints its threads.
+need(eventually(lambda: len(c.logged("JNI global refs")) == len(jvms)), "the threads were not listed")
 spinning = len(c.logged("at Bad.spin"))
 send(-2)
 ended = eventually(c.exited, 15)

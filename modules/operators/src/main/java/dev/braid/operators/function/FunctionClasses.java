@@ -39,7 +39,17 @@ public final class FunctionClasses {
 
     /** The public static methods of that name, in a public class or above it, that are marked as a {@link UserFunction}. */
     public static List<MethodTypeDesc> signatures(String className, String method) {
+        try {
+            return search(className, method);
+        } catch (IOException | IllegalArgumentException | SecurityException _) {
+            // A damaged file, which is parsed only as it is read.
+            return List.of();
+        }
+    }
+
+    private static List<MethodTypeDesc> search(String className, String method) throws IOException {
         var found = new ArrayList<MethodTypeDesc>();
+        if (className.contains("/")) return found;
         var seen = new HashSet<String>();
         for (String name = className; seen.add(name) && read(name) instanceof ClassModel type; ) {
             if (type.flags().has(AccessFlag.PUBLIC))
@@ -60,13 +70,11 @@ public final class FunctionClasses {
                         .anyMatch(mark -> mark.className().equalsString(UserFunction.class.descriptorString()));
     }
 
-    private static @Nullable ClassModel read(String name) {
+    private static @Nullable ClassModel read(String name) throws IOException {
         String file = name.replace('.', '/') + ".class";
         if (FILES.findResource(file) == null) return null;
         try (InputStream in = FILES.getResourceAsStream(file)) {
             return in == null ? null : ClassFile.of().parse(in.readAllBytes());
-        } catch (IOException | IllegalArgumentException _) {
-            return null;
         }
     }
 
