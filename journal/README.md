@@ -117,6 +117,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
 | [operations](operations.md) | Changing a running cluster |
 | [mends](mends.md) | Where a stopped query ends, who gives the windows in doubt, and three failing seeds |
+| [function-processes](function-processes.md) | Java functions in child JVMs, what that costs, and when an exit proves something |
 | [what-cannot-be-promised](what-cannot-be-promised.md) | Why no design covers a forced override, replicas that disagree, or an unheard revocation |
 | [documents-that-disagreed](documents-that-disagreed.md) | What Braid does where the pages of 0.5 differed, or promised less than the brief |
 

@@ -43,7 +43,7 @@ The unit tests passed. The seeded script passed too, but a query took 36 to 80 s
 So a chunk costs one round trip, and a row 0.2 to 0.8 µs more. Two bare processes took 65 to 100 µs to pass a byte there and back on the same cores. A trivial function on full chunks is 6 to 16 times slower, at one to three million rows a second for each thread.
 0.6's figures leave out its watch, which wrote a file twice for each chunk. The first call took 0.3 to 0.8 s, against 0.15 to 0.3. An idle child has 59 MB resident, 34 of them its own. Nothing has been tuned: whole columns in place of tagged values would be the first step.
 
-In the seeded script, on the same cores, a sound query beside six bad ones had a worst window of 3 s. Its children had been killed or frozen from outside too.
+In the seeded script, on the same cores, a sound query beside six bad ones had a worst window of 3 s, and of 6.2 s beside all fourteen. Its children had been killed or frozen from outside too.
 
 ## Mends
 
@@ -63,7 +63,7 @@ A rerun can fail at a later window before consoles have the earlier ones. Those 
 
 ## The note of a dying node
 
-It also blamed a query without functions, if that was the largest at work when the heap filled. That was a guess, which once [hit a bystander](bugs/full-heap-blames-a-bystander.md), and it went with the rest.
+It also blamed a query without functions, if that was the largest at work when the heap filled. That was a guess, which once [could hit a bystander](bugs/full-heap-blames-a-bystander.md), and it went with the rest.
 Queries' memory is counted, and a worker that runs out pauses its query. If memory that nobody counts ends a node, the query now runs there again.
 
 ## Leads

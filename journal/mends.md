@@ -54,7 +54,7 @@ The mend adds a *rerun*: a copy of the failed version, with the same plan, sites
 The new text begins where the doubt ends. That window is in the catalog, and no unforced suspension or replacement cuts before it.
 
 A rerun usually succeeds, since a heap that filled over hours holds a few more windows. If it fails through a window's own input, nobody had that window, and the new text takes over there.
-A function that called `System.exit` noted its window as it died, so that no node died twice. [Now none dies](bugs/function-exits.md).
+A function that called `System.exit` noted its window as it died, so that no node died twice. [Now none dies](bugs/function-exits.md), and [an exit that recurs in the rerun names its window](function-processes.md#mends).
 
 `RandomMendsTest` reads every node in every life through random stops, mends, suspensions, restarts and cuts. With the doubt switched off, consoles disagreed in 12 of its first 60 seeds.
 Of its first 1,000 seeds with the doubt on, one failed, through an older fault that suspensions shared. Reports that a cut had held up set the placer's time 1.8 s back, so nodes seemed to have started before a window that they had forgotten.

@@ -1,4 +1,4 @@
-# A mend skips windows if nodes restart as a function exits (open)
+# A mend skips windows if nodes restart as a function exits
 
 **Found by** restoring a test that an independent tester (a model) had judged weaker. It is the cost of [our fix for exits](function-exits.md).
 
@@ -11,3 +11,5 @@
 **Why no rule gives both.** Take two histories. In one, the function exits for a row's value. In the other it exits for a file that has since gone, and a node gave that window before it lost power.
 The disks and the rerun are the same in both. The new text's rows are right only in the first.
 Trusting an exit only after earlier calls have returned, or only if every replica exits, makes the second history rarer and still allows it. We keep the gap, which consoles are told of.
+
+**Since 0.7** the script holds: [functions run in processes of their own](../function-processes.md).

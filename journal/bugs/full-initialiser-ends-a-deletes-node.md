@@ -1,4 +1,4 @@
-# An initialiser that runs out of room in a DELETE ends its node (open)
+# An initialiser that runs out of room in a DELETE ends its node
 
 **Found by** an independent tester (a model), on real processes, in [our fix for initialisers](failed-initialiser-ends-all-nodes.md).
 
@@ -7,3 +7,5 @@
 **Fix.** None was tried. The `DELETE` should be refused.
 
 **Test.** `isolation/full-initialiser-ends-a-deletes-node`, which is expected to fail.
+
+**Since 0.7** the script holds: [functions run in processes of their own](../function-processes.md).

@@ -1,4 +1,4 @@
-# A Java function can crash its node, or keep a thread (open)
+# A Java function can crash its node, or keep a thread
 
 **Found by** reading the manual's own limits. `isolation/function-halts-or-spins` is expected to fail: three threads went on spinning after their query had stopped, and `Runtime.halt` ended two nodes.
 
@@ -9,3 +9,5 @@
 It is not shipped, because it changed a sound function's answers. One that scales its argument by a property from `BRAID_JAVA_OPTS` gave a sum of 100,000 for 1,000,000, with no error.
 Passing the node's options on would also repeat its heap's size, its ports and its logs, so they would have to be sorted, or functions given options of their own.
 Each process also took 75 MB outside the node's budget, and there is one for each call under way, with its own copy of whatever the function loads. That needs a design and an upgrade step, for which we had no time.
+
+**Since 0.7** the script holds: [functions run in processes of their own](../function-processes.md).
