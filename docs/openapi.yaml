@@ -235,6 +235,8 @@ paths:
                   columns: {type: array, items: {type: string}}
                   types: {type: array, items: {type: string}}
                   left_out_sites: {type: array, items: {type: string}}
+                  cut: {type: array, items: {type: string}, description: The queries of which a window that it could read had more_rows}
+                  partial: {type: array, items: {type: string}, description: The queries of which such a window was partial}
                   rows: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sql:

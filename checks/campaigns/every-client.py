@@ -403,7 +403,7 @@ def ask_raw(a, b):
 
 def ask_results(query, a, b, who=None, life=None):
     asked = now()
-    node, way, status, reply = select(f"SELECT epoch(window_time)::BIGINT AS w, COLUMNS('^(who|k|v|n|total|tag)$') FROM {query} WHERE window_time >= to_timestamp({a}) AND window_time < to_timestamp({b + 1})", tokens.get(who))
+    node, way, status, reply = select(f"SELECT epoch(window_time)::BIGINT AS w, * FROM {query} WHERE window_time >= to_timestamp({a}) AND window_time < to_timestamp({b + 1})", tokens.get(who))
     check("H6 H9 H20 a question is answered or put off", status in (200, *OPEN), node, way, query, status, reply, before(now()))
     if status == 200: answers.append(dict(about=query, node=node, way=way, asked=asked, a=a, b=min(b, asked // 1000 - 1), who=who, life=life, rows=reply["rows"]))
     return status == 200
@@ -756,7 +756,7 @@ def check_windows(last):
         bag = lambda some: sorted(sorted(row.items()) for row in some)
         known = {e["window"]: e for e in x["life"].windows["again"]} if x["life"] else {w: shown.get((x["about"], w)) for w in range(x["a"], x["b"] + 1)}
         for w in (w for w in range(x["a"], x["b"] + 1) if known.get(w)):
-            got, want = [{k: v for k, v in row.items() if k != "w"} for row in x["rows"] if row["w"] == w], [row for row in known[w]["rows"] if x["who"] in (None, row.get("who"))]
+            got, want = [{k: v for k, v in row.items() if k in ("who", "k", "v", "n", "total", "tag")} for row in x["rows"] if row["w"] == w], [row for row in known[w]["rows"] if x["who"] in (None, row.get("who"))]
             if not check("H1 H2 H7 H9 N1 an answer has the consoles' rows", bag(got) == bag(want), {**x, "rows": len(x["rows"]), "life": None}, w, got[:3], want[:3], before(x["asked"])): break
     delays = sorted(d for (q, w), d in soonest.items() if q in LANTERNETS and w > first + 5 and all(f["kind"] in ("kill", "power", "udp", "mute", "link", "tcp", "ocean") for f in during(w * 1000 - 5000, w * 1000 + d)))
     if delays: say(f"B7, measured and not judged: {sum(d <= 2000 for d in delays)} of {len(delays)} windows on time with one crash or cut at most; the worst took {delays[-1]} ms")

@@ -9,7 +9,7 @@ say("the odd row:", c.post("ams-1", {"source": "odd", "rows": [{"v": 2, "sent": 
 save(c, "ams", [{"v": 3, "sent": now()}] * 5)
 failed = []
 for question in ["SELECT * FROM q WHERE v <> 2", "SELECT * FROM s WHERE source <> 'odd'", "SELECT v, ts - sent AS delay FROM s WHERE v <> 2",
-                 "SELECT v, TRY(sent) FROM s WHERE v <> 2"]:
+                 "SELECT v, sent::date FROM s WHERE v <> 2"]:
     status, rows = ask(c, "ams-1", question, 20)
     say(question, "->", status, len(rows) if status == 200 else rows)
     if status != 200 or len(rows) != 10:

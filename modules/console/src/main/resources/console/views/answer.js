@@ -28,7 +28,18 @@ export function answerCard(question, cancel) {
         ${question.isOver ? html`<button ?disabled=${!question.answer} @click=${save}>Export CSV</button>` : html`<button @click=${cancel}>Cancel</button>`}
       </header>
       ${awaited(question, () => table(columns, rows, undefined))}
+      ${remarksOf(question.answer).map((remark) => html`<p class="hint foot" role="note">${remark}</p>`)}
     </section>`;
+}
+
+/** What its windows said besides their rows. @param {Question['answer']} answer */
+function remarksOf(answer) {
+  const { left_out_sites: sites = [], cut = [], partial = [] } = answer ?? {};
+  return [
+    ...sites.map((site) => `Some of the windows left out the site ${site}.`),
+    ...cut.map((query) => `Some of the windows of ${query} were cut, and lack their further rows.`),
+    ...partial.map((query) => `Some of the windows of ${query} were partial.`),
+  ];
 }
 
 /** As a query's column would have it. @param {string} type PostgreSQL's name */

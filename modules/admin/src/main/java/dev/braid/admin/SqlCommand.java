@@ -55,6 +55,10 @@ public final class SqlCommand implements Tool {
         Screen.grid(lines);
         for (JsonNode site : answer.path("left_out_sites"))
             System.err.println("Some of the windows left out the site " + site.asText() + ".");
+        for (JsonNode query : answer.path("cut"))
+            System.err.println("Some of the windows of " + query.asText() + " were cut, and lack their further rows.");
+        for (JsonNode query : answer.path("partial"))
+            System.err.println("Some of the windows of " + query.asText() + " were partial.");
     }
 
     private static String textOf(JsonNode value, String type) {

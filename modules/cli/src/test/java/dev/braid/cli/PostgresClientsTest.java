@@ -89,7 +89,9 @@ class PostgresClientsTest {
                 ResultSet row = client.createStatement().executeQuery("SELECT * FROM rules");
                 assertThat(row.next()).isTrue();
                 for (int i = 0; i < values.size(); i++)
-                    assertThat(row.getObject(i + 1)).as(options).isEqualTo(values.get(i));
+                    assertThat(i == 0 ? row.getString(1) : row.getObject(i + 1))
+                            .as(options)
+                            .isEqualTo(values.get(i));
                 var delete = client.prepareStatement("DELETE FROM rules WHERE note = ? AND n < 0-? AND enabled = ?");
                 delete.setObject(1, values.getLast());
                 delete.setInt(2, -1);
@@ -327,8 +329,8 @@ class PostgresClientsTest {
         // A month may have begun in between.
         assertThat(report)
                 .isIn(
-                        List.of("europe|2|1|50.0|7.0|2|50.0"),
-                        List.of("europe|1|1|100.0|null|1|0.0", "europe|1|0|0.0|7.0|1|100.0"));
+                        List.of("europe|2|1|50|7|2|50.000"),
+                        List.of("europe|1|1|100|null|1|0.000", "europe|1|0|0|7|1|100.000"));
 
         var rows = new ArrayList<Integer>();
         for (String sql :

@@ -12,6 +12,7 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.ValueType;
+import dev.braid.history.values.Texts;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -119,6 +119,10 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                             .map(column -> column.type().sqlName)
                             .toList());
             if (!answer.leftOutSites().isEmpty()) Json.texts(out, "left_out_sites", answer.leftOutSites());
+            if (!answer.remarks().cut().isEmpty())
+                Json.texts(out, "cut", answer.remarks().cut());
+            if (!answer.remarks().partial().isEmpty())
+                Json.texts(out, "partial", answer.remarks().partial());
             out.writeArrayFieldStart("rows");
             for (int row = 0; row < answer.rowCount(); row++) {
                 out.writeStartObject();
@@ -150,9 +154,8 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
             case BOOL -> out.writeBoolean(text.equals("t"));
             case INT2, INT4, INT8, NUMERIC -> out.writeNumber(text);
             case FLOAT8 -> out.writeNumber(Double.parseDouble(text));
-            case TIMESTAMP, TIMESTAMPTZ ->
-                out.writeNumber(ValueType.timeOf(text).toInstant(ZoneOffset.UTC).toEpochMilli());
-            case TEXT, DATE, INTERVAL -> out.writeString(text);
+            case TIMESTAMP, TIMESTAMPTZ -> out.writeNumber(Math.floorDiv(Long.parseLong(Texts.read(type, text)), 1000));
+            case TEXT, DATE, INTERVAL, INET, CIDR -> out.writeString(text);
         }
     }
 }

@@ -122,7 +122,7 @@ class AskingTest {
                     : new Net(halves[0] << 32, 0, 32);
             Net net = row % 3 == 0 ? address.truncate(random.nextInt(129)) : address;
             int v4 = random.nextBoolean() ? 24 : random.nextInt(33), v6 = random.nextInt(129);
-            values.add("(%d, '%s', %d, %d, '%s')"
+            values.add("(%d, inet '%s', %d, %d, cidr '%s')"
                     .formatted(
                             row,
                             row % 3 == 0 ? NetText.formatPrefix(net) : NetText.formatAddress(net),
@@ -180,7 +180,7 @@ class AskingTest {
         cluster.start("a");
         for (String sql : List.of(
                 "SELECT count(DISTINCT hash(range)) FROM range(1000000000)",
-                "SELECT length(repeat('x', 2000000000 + range)) FROM range(4)"))
+                "SELECT length(repeat('x', 2000000000 + range::int)) FROM range(4)"))
             assertThatThrownBy(() -> cluster.ask("a", sql)).as(sql).hasMessageContaining("memory");
         assertThatThrownBy(() -> cluster.ask("a", "SELECT repeat('x', 1000) FROM range(10000)"))
                 .hasMessageContaining("8 MiB");

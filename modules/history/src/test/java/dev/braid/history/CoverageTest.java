@@ -218,7 +218,7 @@ class CoverageTest {
         for (String sql : List.of(
                 before + "'2027-01-01 22:01:00'",
                 before + "now()",
-                "FROM pings WHERE minute(window_time) = 0",
+                "FROM pings WHERE extract(minute FROM window_time) = 0",
                 "FROM pings"))
             assertThatThrownBy(() -> cluster.ask("a", sql))
                     .as(sql)
@@ -274,7 +274,7 @@ class CoverageTest {
         cluster.tablePage = () -> "{\"rows\":[]}";
         start();
         cluster.oldCatalogs.put("a", cluster.catalog);
-        for (String columns : List.of("*", "s", "COLUMNS('n.*')")) {
+        for (String columns : List.of("*", "s.*")) {
             String question = "SELECT " + columns + " FROM s WHERE site = 'a'";
             assertThatThrownBy(() -> cluster.ask("a", question)).hasMessageContaining("may not know every column");
             assertThat(cluster.ask("b", question)).hasSize(10);
@@ -282,7 +282,7 @@ class CoverageTest {
         assertThat(cluster.ask("a", "FROM (SELECT n FROM s WHERE site = 'a')")).hasSize(10);
         assertThatThrownBy(() -> cluster.ask("a", "SELECT added FROM t"))
                 .hasMessageContaining("may not know every column");
-        assertThatThrownBy(() -> cluster.ask("a", "SELECT added")).hasMessageStartingWith("Binder Error");
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT added")).hasMessage("there is no column added");
     }
 
     @Test

@@ -341,7 +341,7 @@ class KeepingTest {
         long windows = cluster.next - from;
         assertThat(cluster.ask(node, """
                         SELECT count(*), count(DISTINCT window_time), min(nullif(n, 0)), max(n),
-                            count(*) FILTER (n = epoch(window_time) AND prefix = '10.0.' || n % 7 || '.0/24')
+                            count(*) FILTER (n = epoch(window_time) AND prefix = ('10.0.' || n % 7 || '.0/24')::cidr)
                         FROM pings"""))
                 .containsExactly(2 * windows + "|" + windows + "|" + from + "|" + (cluster.next - 1) + "|" + windows);
     }

@@ -17,7 +17,6 @@ import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.postgres.Visit;
 import dev.braid.platform.FreePorts;
 import dev.braid.platform.Heap;
-import dev.braid.testing.ExpectedToFail;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -149,9 +148,6 @@ class PostgresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "The engine rounds where two types need over 38 digits together",
-            with = "expected: .*1.25")
     void norDoesOneInAProduct() throws Exception {
         try (Connection client = connect("good", "");
                 var statement = client.prepareStatement("SELECT coalesce(1.25, 1::BIGINT * ?) AS found")) {
@@ -203,7 +199,7 @@ class PostgresTest {
             assertThat(column(client.getMetaData().getTables(null, "public", "%", null), "TABLE_NAME"))
                     .containsExactly("pings");
             assertThat(column(client.getMetaData().getColumns(null, null, "pings", "%"), "TYPE_NAME"))
-                    .containsExactly("timestamptz", "text", "int8");
+                    .containsExactly("timestamptz", "cidr", "int8");
         }
     }
 
@@ -226,7 +222,7 @@ class PostgresTest {
                 .containsExactly(
                         "public|pings|table|braid",
                         "window_time|timestamp with time zone|||",
-                        "prefix|text|||",
+                        "prefix|cidr|||",
                         "n|bigint|||",
                         "1",
                         "200");

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Caps;
+import dev.braid.history.job.ValueType;
 import dev.braid.history.link.PeerRequests;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
+import dev.braid.history.values.Texts;
 import dev.braid.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +39,8 @@ class RawRowsTest {
     private static final long HOUR = 3600;
 
     private static final String QUESTIONS = """
-        SELECT count(*), sum(hash(ts, target, n, d, price, late_, note, net, source, site, region, late)) FROM s
-        SELECT site, late, count(n), sum(n), sum(price), avg(d), min(target), max(epoch_ms(ts)), bool_or(late_) FROM s GROUP BY ALL ORDER BY ALL
+        SELECT count(*), md5(string_agg(line, ',' ORDER BY line)) FROM (SELECT concat_ws('|', epoch_ms(ts), target, n, (d * 8)::int, price, late_::int, note, net, source, site, region, late::int) AS line FROM s) lines
+        SELECT site, late, count(n), sum(n), sum(price), avg(d), max(epoch_ms(ts)), bool_or(late_) FROM s GROUP BY ALL ORDER BY ALL
         SELECT n % 7 AS n, count(*) FILTER (d > 3) AS c FROM s AS m WHERE m.n < 900 GROUP BY 1 HAVING sum(m.d) > 9 ORDER BY c DESC, n LIMIT 3
         SELECT n / 100 + 1, count(DISTINCT note), count(DISTINCT target) FILTER (late), sum(d) FROM s WHERE n BETWEEN 0 AND 999 GROUP BY n / 100 ORDER BY 1
         SELECT source, region, grouping(source), count(*), sum(count(*)) OVER () FROM s GROUP BY ROLLUP (source, region) ORDER BY ALL
@@ -46,18 +48,18 @@ class RawRowsTest {
         SELECT count(*), sum(n), count(DISTINCT n) FROM s WHERE site = 'nowhere'
         SELECT 'x', count(*) FROM s WHERE n = -1 GROUP BY 1
         SELECT 1, count(*) FROM s GROUP BY 1 LIMIT 1
-        SELECT d, round(geomean(d + 1), 6), round(wavg(d, 2) * count(*)) FROM s GROUP BY d ORDER BY d
-        SELECT hash(string_agg(note, ',' ORDER BY price, note)) FROM s WHERE late
+        SELECT d, round(exp(avg(ln(d + 1))), 6), floor(avg(d) * count(*)) FROM s GROUP BY d ORDER BY d
+        SELECT md5(string_agg(note, ',' ORDER BY price, note)) FROM s WHERE late
         SELECT epoch(date_trunc('minute', ts)), epoch(date_trunc('week', max(ts))), count(*) FROM s GROUP BY date_trunc('minute', ts) ORDER BY 1
-        SELECT DISTINCT date_trunc('month', ts::DATE)::TEXT, date_trunc('hour', ts::TIMESTAMP)::TEXT, date_trunc('quarter', if(late, NULL, ts - INTERVAL '99 years'))::TEXT FROM s ORDER BY ALL
+        SELECT DISTINCT date_trunc('month', ts::DATE)::DATE::TEXT, date_trunc('hour', ts::TIMESTAMP)::TEXT, date_trunc('quarter', if(late, NULL, ts - INTERVAL '99 years'))::TEXT FROM s ORDER BY ALL
         SELECT count(*) FROM s WHERE date_trunc('minute', ts) = '2027-01-01 22:01:00'
         SELECT DISTINCT source, d > 4 FROM s ORDER BY 1, 2
-            SELECT d AS n, count(*) FROM s GROUP BY d, n % 5 HAVING n % 5 > 1 ORDER BY 1, 2
+        SELECT d AS n, count(*) FROM s GROUP BY d, s.n % 5 HAVING s.n % 5 > 1 ORDER BY 1, 2
         SELECT price AS n, target FROM s ORDER BY n DESC NULLS LAST LIMIT 5 OFFSET 2
         SELECT price FROM s ORDER BY 1 DESC LIMIT 2
-        SELECT price FROM s ORDER BY price.abs(), price LIMIT 3
-        SELECT note.length() AS l, price FROM s ORDER BY l, price LIMIT 3
-        SELECT count(*), price.abs().max() FROM s WHERE note.upper() LIKE '%7' GROUP BY source.upper() ORDER BY 2
+        SELECT price FROM s ORDER BY abs(price), price LIMIT 3
+        SELECT length(note) AS l, price FROM s ORDER BY l, price LIMIT 3
+        SELECT count(*), max(abs(price)) FROM s WHERE upper(note) LIKE '%7' GROUP BY upper(source) ORDER BY 2
         SELECT count(*) FROM (SELECT * FROM s LIMIT 7)
         SELECT price, count(*) OVER () FROM s ORDER BY price LIMIT 2
         SELECT count(*), count(*) FILTER (late) FROM s WHERE ts < '2027-01-01 22:00:20.5' AND ts >= '2027-01-01 21:59:00.5'
@@ -67,7 +69,7 @@ class RawRowsTest {
         SELECT range, (SELECT count(*) FROM s WHERE n = range) FROM range(3) ORDER BY 1
         SELECT count(*) FROM s x JOIN s y USING (n) WHERE x.late AND y.late AND x.site = 'a' AND y.site = 'b'
         WITH s AS (SELECT n FROM s WHERE late) SELECT count(*) FROM s WHERE n > 5 UNION ALL SELECT count(*) FROM public.s ORDER BY 1
-        SELECT sum(hash(m.n)), count(m) FROM s m(a, b) WHERE late""";
+        SELECT sum(hash(m.n)) FILTER (m.n IS NOT NULL), count(b) FROM s m(a, b) WHERE late""";
 
     @TempDir
     Path directory;
@@ -353,9 +355,11 @@ class RawRowsTest {
             var line = new StringJoiner("|");
             for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++)
                 line.add(
-                        rows.getObject(i) instanceof Boolean truth
-                                ? truth.toString().substring(0, 1)
-                                : rows.getString(i));
+                        switch (rows.getObject(i)) {
+                            case Boolean truth -> truth.toString().substring(0, 1);
+                            case Double number -> Texts.write(ValueType.FLOAT8, number.toString());
+                            case null, default -> rows.getString(i);
+                        });
             lines.add(line.toString());
         }
         return lines;

@@ -48,6 +48,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -90,6 +91,9 @@ final class TestCluster implements AutoCloseable {
     volatile LongFunction<String> rows = window ->
             "[{\"prefix\":\"10.0.%d.0/24\",\"n\":%d},{\"prefix\":null,\"n\":0}]".formatted(window % 7, window);
     Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(60));
+
+    /** Gives a window its notes. */
+    volatile UnaryOperator<ResultWindow> notes = window -> window;
 
     long clusterId = 1;
     final Map<String, TestLog> logs = new ConcurrentHashMap<>();
@@ -320,6 +324,7 @@ final class TestCluster implements AutoCloseable {
                 reply.accept(LongStream.range(from, Math.min(from + 64, next))
                         .mapToObj(window -> new ResultWindow(
                                 window, 0, List.of(), rows.apply(window).getBytes(StandardCharsets.UTF_8)))
+                        .map(notes)
                         .toList());
         }
 

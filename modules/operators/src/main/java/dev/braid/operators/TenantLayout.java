@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -118,6 +119,15 @@ public final class TenantLayout {
         parts().forEach((tenant, part) -> {
             if (part.moreRows() > 0) lost.put(tenant, part.moreRows());
         });
+        return lost;
+    }
+
+    /** By where each stretch of one tenant's rows starts in the JSON, how many rows that tenant has lost. */
+    public NavigableMap<Long, Long> moreRowsByOffset() {
+        var lost = new TreeMap<Long, Long>();
+        for (Part part : parts().values())
+            for (var runs = new WireReader(part.runs()); runs.remaining() > 0; runs.varint())
+                lost.put(runs.varint(), part.moreRows());
         return lost;
     }
 

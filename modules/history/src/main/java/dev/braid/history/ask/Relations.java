@@ -2,12 +2,14 @@ package dev.braid.history.ask;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.Query;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.job.ValueType;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.keep.Past;
 import dev.braid.history.keep.Spooler;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -117,15 +120,12 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         }
         for (StreamDefinition stream : streams)
             if (outline.find(stream.name()) != null || outline.listsAll())
-                relations.add(new Job.Relation(
-                        Job.Kind.RAW_ROWS,
+                relations.add(Job.Relation.ofStream(
                         stream.name(),
                         RawColumns.shown(stream.schema()),
                         List.of(),
                         Span.NEVER,
-                        List.of(),
-                        Span.NEVER,
-                        null));
+                        Job.Relation.addressesIn(RawColumns.of(stream.schema()))));
         // A list of all shows one of those that differ only in capitals.
         Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         relations.removeIf(relation -> !seen.add(relation.name()));
@@ -202,7 +202,27 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 span,
                 gaps,
                 awaitedAt(wish.nowMillis, past),
-                wish.asker.asOwner(past.newest().tenantColumn()));
+                wish.asker.asOwner(past.newest().tenantColumn()),
+                addressesOf(past),
+                past.versions().stream()
+                        .map(version -> span.since(version.firstWindow())
+                                .before(Math.min(version.wholeFromWindow(), version.endWindow())))
+                        .filter(Span::hasWindows)
+                        .toList());
+    }
+
+    /** Files have texts, addresses and prefixes alike, so a column that has been several of those is text. */
+    private static Map<String, ValueType> addressesOf(Past past) {
+        Map<String, ValueType> addresses =
+                Job.Relation.addressesIn(past.newest().plan().output());
+        for (Query version : past.versions()) {
+            Map<String, ValueType> then =
+                    Job.Relation.addressesIn(version.plan().output());
+            for (StoredColumn column : StoredColumn.of(version.plan().output()))
+                if (column.type().equals("VARCHAR") && then.get(column.name()) != addresses.get(column.name()))
+                    addresses.remove(column.name());
+        }
+        return addresses;
     }
 
     private static Unanswered unknown(String name, Asker asker) {

@@ -105,7 +105,9 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
                 ONE_WINDOW,
                 List.of(),
                 Span.NEVER,
-                asker.asOwner(table.tenantColumn()));
+                asker.asOwner(table.tenantColumn()),
+                Job.Relation.addressesIn(table.definition().columns()),
+                List.of());
     }
 
     static Unanswered unavailable(KeyedTable table, String reason) {

@@ -13,6 +13,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
+import dev.braid.history.values.JavaFunction;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.BitSet;
@@ -51,7 +52,8 @@ final class AddedColumns {
     private String functionFor(int column) throws SQLException {
         String name = "braid_added_" + column;
         Field field = fields.get(column);
-        if (!registered.get(column)) database.addFunction(name, others -> textOf(others, field));
+        if (!registered.get(column))
+            database.addFunction(name, new JavaFunction(1, others -> textOf(others[0], field)));
         registered.set(column);
         return name;
     }
@@ -63,7 +65,9 @@ final class AddedColumns {
         return switch (value) {
             case TextColumn texts -> texts.get(0);
             case NetColumn nets ->
-                field.type().equals(Type.CIDR) ? NetText.formatPrefix(nets.get(0)) : NetText.formatAddress(nets.get(0));
+                field.type().equals(Type.CIDR)
+                        ? NetText.formatPrefix(nets.get(0).unmapped())
+                        : NetText.formatAddress(nets.get(0).unmapped());
             case LongColumn longs ->
                 field.type().equals(Type.DOUBLE)
                         ? Double.toString(Double.longBitsToDouble(longs.get(0)))

@@ -3,38 +3,39 @@ package dev.braid.history.engine;
 import static dev.braid.history.engine.Database.text;
 import static java.util.stream.Collectors.joining;
 
+import dev.braid.history.dialect.Dialect;
 import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.ValueType;
 import dev.braid.history.store.StoredColumn;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that list the relations and their columns, and the functions that go with them. See the scripts. */
 final class Catalogs {
     /** Those of DuckDB's own {@code information_schema} that show no path and no setting. */
     private static final Set<String> STANDARD = Set.of("tables", "columns", "schemata");
 
-    private static final List<String> SCRIPTS = List.of("postgres.sql", "addresses.sql", "times.sql");
+    private static final Map<String, String> TABLES = Macros.read("postgres.sql", "VIEW|TABLE");
+    private static final Map<String, String> FUNCTIONS = Macros.read("postgres.sql", "MACRO");
 
-    /** Our own are quicker, but only with DuckDB's does a condition skip files. */
-    private static final Set<String> OF_TIMES = Set.of("date_trunc", "epoch");
-
-    private static final Map<String, String> TABLES = read("VIEW|TABLE");
-    private static final Map<String, String> FUNCTIONS = read("MACRO");
+    /** What the engine knows of the session, and answers by itself. */
+    private static final Set<String> OF_THE_SESSION = Set.of(
+            "current_schema",
+            "current_schemas",
+            "current_catalog",
+            "current_user",
+            "session_user",
+            "current_role",
+            "user");
 
     private Catalogs() {}
 
@@ -46,25 +47,43 @@ final class Catalogs {
         };
     }
 
+    /**
+     * The parsed text, if it asks about the catalog or the session, and reads no relation. Drivers ask so in much of PostgreSQL's SQL,
+     * and no other server has these rows to compare with, so the engine gets such a text as it is.
+     */
+    static @Nullable Syntax questionIn(Database parser, String sql) throws SQLException, IOException {
+        if (!Dialect.mayAskAboutCatalog(sql)) return null;
+        Syntax syntax;
+        try {
+            syntax = new Syntax(parser, sql);
+        } catch (Unanswered _) {
+            return null;
+        }
+        boolean asks = !syntax.catalogNames().isEmpty()
+                || syntax.functions().stream()
+                        .anyMatch(name -> FUNCTIONS.containsKey(name) || OF_THE_SESSION.contains(name))
+                || (syntax.tree.findParents("column_names").stream()
+                                .anyMatch(name -> OF_THE_SESSION.contains(
+                                        Syntax.folded(name.at("/column_names/0").asText())))
+                        && syntax.tree
+                                .at("/statements/0/node/from_table/type")
+                                .asText()
+                                .equals("EMPTY"));
+        if (Reading.allIn(syntax).isEmpty()) return asks ? syntax : null;
+        if (syntax.catalogNames().isEmpty()) return null;
+        throw new Unanswered(
+                Unanswered.Cause.UNSUPPORTED, "ask about the catalog and about rows in separate questions");
+    }
+
     /** Creates those that a question names. */
     static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
-        var functions = new HashSet<>(question.functions());
-        functions.removeIf(function -> OF_TIMES.contains(function) && question.callsInACondition(function));
         List<String> statements = Stream.concat(
-                        question.catalogNames().stream().map(TABLES::get), macrosFor(functions).stream())
+                        question.catalogNames().stream().map(TABLES::get),
+                        question.functions().stream().map(FUNCTIONS::get))
                 .filter(Objects::nonNull)
                 .toList();
         if (statements.stream().anyMatch(statement -> statement.contains("braid_"))) list(database, relations);
         for (String statement : statements) database.execute(statement);
-    }
-
-    /** With those that they use, in the scripts' order. */
-    private static List<String> macrosFor(Set<String> functions) {
-        var needed = new ArrayList<String>();
-        for (String name : List.copyOf(FUNCTIONS.keySet()).reversed())
-            if (functions.contains(name) || needed.stream().anyMatch(later -> later.contains(name + "(")))
-                needed.addFirst(FUNCTIONS.get(name));
-        return needed;
     }
 
     private static void list(Database database, List<Job.Relation> relations) throws SQLException {
@@ -79,7 +98,7 @@ final class Catalogs {
                         table,
                         Scans.nameIn(relation.kind(), column.name()),
                         place++,
-                        ValueType.ofDuckDb(column.type())));
+                        relation.addresses().getOrDefault(column.name(), ValueType.ofDuckDb(column.type()))));
         }
         database.execute(
                 "CREATE TEMP TABLE braid_columns (table_oid BIGINT, table_name TEXT, column_name TEXT, place INT, type_oid BIGINT)");
@@ -93,18 +112,5 @@ final class Catalogs {
 
     private static String row(String table, String column, int place, ValueType type) {
         return "(" + table + ", " + text(column) + ", " + place + ", " + type.oid + ")";
-    }
-
-    private static Map<String, String> read(String kinds) {
-        var statements = new LinkedHashMap<String, String>();
-        for (String name : SCRIPTS)
-            try (InputStream script = Objects.requireNonNull(Catalogs.class.getResourceAsStream(name))) {
-                Matcher statement = Pattern.compile("CREATE TEMP (?:" + kinds + ") (\\w+)[^;]*")
-                        .matcher(new String(script.readAllBytes(), StandardCharsets.UTF_8));
-                while (statement.find()) statements.put(statement.group(1), statement.group());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        return statements;
     }
 }

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The SELECT around a place that reads a stream. */
 final class Clauses {
-    private static final String AGGREGATES = """
-        SELECT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'
-            OR regexp_full_match(function_name, 'wavg|weighted_avg|geomean|geometric_mean|(json|variant)_group_.*')""";
+    private static final String AGGREGATES =
+            "SELECT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'";
 
     private static @Nullable Set<String> aggregateNames;
 
@@ -90,17 +89,6 @@ final class Clauses {
     @Nullable
     String columnOf(JsonNode node) {
         return reading.columnOf(node) instanceof String name && columns.contains(name) ? name : null;
-    }
-
-    /** The selected item that a term of GROUP BY or ORDER BY names by its place or alias, or else the term. */
-    JsonNode itemFor(JsonNode term) {
-        JsonNode items = select.path("select_list");
-        if (numberOf(term) instanceof Long place) return items.path((int) (place - 1));
-        if (term.path("column_names").size() != 1) return term;
-        String name = term.at("/column_names/0").asText();
-        return items.valueStream()
-                .filter(item -> item.path("alias").asText().equalsIgnoreCase(name))
-                .reduce(term, (_, later) -> later);
     }
 
     JsonNode modifier(String type) {

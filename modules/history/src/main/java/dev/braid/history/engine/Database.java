@@ -1,6 +1,6 @@
 package dev.braid.history.engine;
 
-import dev.braid.history.job.Job;
+import dev.braid.history.values.JavaFunction;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -8,22 +8,21 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBWritableVector;
 import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
 
 /** An empty DuckDB in memory, which reads SQL as PostgreSQL does wherever it has a setting for that. */
 final class Database implements AutoCloseable {
-    private static final Pattern CLOCK =
-            Pattern.compile("now|today|ago|current_|transaction_timestamp", Pattern.CASE_INSENSITIVE);
-
     private final Connection connection;
     private volatile @Nullable PreparedStatement watched;
 
@@ -41,6 +40,7 @@ final class Database implements AutoCloseable {
         execute("""
                 SET TimeZone = 'UTC';
                 SET integer_division = true;
+                SET ieee_floating_point_ops = false;
                 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
                 SET parquet_metadata_cache = true;
                 SET enable_external_file_cache = false;
@@ -66,25 +66,29 @@ final class Database implements AutoCloseable {
         execute("SET enable_external_access = false; SET lock_configuration = true");
     }
 
-    /** Gives {@code now()} and its like the statement's own time. */
-    void stopClock(Job.Text text) throws SQLException {
-        if (!CLOCK.matcher(text.sql()).find()) return;
-        String now = "make_timestamptz(" + text.nowMillis() * 1000 + ")";
-        for (String function : List.of("now", "get_current_timestamp", "transaction_timestamp"))
-            execute("CREATE OR REPLACE TEMP MACRO " + function + "() AS " + now);
-        for (String function : List.of("today", "current_date"))
-            execute("CREATE OR REPLACE TEMP MACRO " + name(function) + "() AS " + now + "::DATE");
-    }
-
-    /** A function from text to text, which is not called for nulls. */
-    void addFunction(String name, Function<String, @Nullable String> function) throws SQLException {
+    /** It is not called for nulls. */
+    void addFunction(String name, JavaFunction function) throws SQLException {
         try (var builder = DuckDBFunctions.scalarFunction()) {
+            for (int i = 0; i < function.arity(); i++) builder.withParameter(String.class);
             builder.withName(name)
-                    .withParameter(String.class)
                     .withReturnType(String.class)
-                    .withFunction((String text) -> text == null ? null : function.apply(text))
+                    .withVectorizedFunction((rows, results) -> call(function, rows, results))
                     .register(connection);
         }
+    }
+
+    private static void call(JavaFunction function, DuckDBDataChunkReader rows, DuckDBWritableVector results) {
+        var columns = new DuckDBReadableVector[function.arity()];
+        Arrays.setAll(columns, rows::vector);
+        var arguments = new String[columns.length];
+        var texts = new String[(int) rows.rowCount()];
+        for (int row = 0; row < texts.length; row++) {
+            int given = 0;
+            for (; given < columns.length && !columns[given].isNull(row); given++)
+                arguments[given] = columns[given].getString(row);
+            if (given == columns.length) texts[row] = function.apply(arguments);
+        }
+        results.setStrings(0, texts);
     }
 
     /** Runs the statement whose {@link #progress} is the job's. */

@@ -7,7 +7,6 @@ import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Span;
-import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each place where a question reads a stream by a part that runs at the sites. It takes the first way that leaves the
- * answer with the same types: groups, the rows with the columns that are named, or the rows with all.
+ * answer with the same types: groups, or else rows.
  */
-record Divider(Database database, Syntax syntax, Job.Divide job) {
+record Divider(Database database, Translated question, Job.Divide job) {
     private static final int MOST_PARTS = 8;
     private static final Set<String> PLACE_COLUMNS = Set.of("site", "region");
 
@@ -30,13 +29,11 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
         String part() throws SQLException;
     }
 
-    Split split() throws SQLException, IOException {
-        Selection.furnish(database, syntax, job.text(), job.relations());
+    Split split() throws SQLException {
         database.confineTo(job.directory());
-        List<String> types = typesOf(job.text().sql());
-        refuseLostParentheses();
+        List<String> types = typesOf(question.translation().sql());
         var parts = new ArrayList<Split.Part>();
-        for (Reading reading : Reading.allIn(syntax))
+        for (Reading reading : Reading.allIn(question.syntax()))
             for (Job.Relation stream : job.relations()) {
                 if (stream.kind() != Job.Kind.RAW_ROWS || !stream.name().equalsIgnoreCase(reading.name())) continue;
                 if (parts.size() == MOST_PARTS)
@@ -46,7 +43,7 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                 List<String> sites = sitesOf(reading, stream.name());
                 Span bounds = QuestionSpans.of(database, reading, RawColumns.TIME);
                 var clauses = new Clauses(database, reading, stream);
-                boolean namesItsColumns = new RowsAtSites(clauses).namesItsColumns();
+                boolean namesItsColumns = !question.translation().starred().contains(reading.alias());
                 String sql = replace(clauses, parts.size(), types);
                 parts.add(new Split.Part(
                         stream.name(),
@@ -60,30 +57,6 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
         return new Split(rewritten(), parts);
     }
 
-    /** DuckDB prints {@code (… LIMIT 5) OFFSET 2} without its parentheses, which means something else. */
-    private void refuseLostParentheses() {
-        if (Clauses.has(syntax.tree, query -> goesOnAfterALimit(query) || ordersTwice(query)))
-            throw new Unanswered(
-                    Unanswered.Cause.UNSUPPORTED,
-                    "in a question about a stream, write SELECT * FROM before parentheses that end in ORDER BY, LIMIT or OFFSET");
-    }
-
-    private static boolean ordersTwice(JsonNode query) {
-        return query.path("modifiers")
-                        .valueStream()
-                        .filter(modifier -> modifier.path("type").asText().startsWith("ORDER"))
-                        .count()
-                > 1;
-    }
-
-    private static boolean goesOnAfterALimit(JsonNode query) {
-        JsonNode modifiers = query.path("modifiers");
-        return modifiers
-                .valueStream()
-                .limit(Math.max(0, modifiers.size() - 1))
-                .anyMatch(modifier -> modifier.path("type").asText().startsWith("LIMIT"));
-    }
-
     private String replace(Clauses clauses, int part, List<String> types) throws SQLException {
         ObjectNode table = clauses.reading().table();
         ObjectNode select = clauses.select();
@@ -91,9 +64,8 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
         table.put("alias", clauses.reading().alias());
         table.put("catalog_name", "").put("schema_name", Parts.SCHEMA).put("table_name", Parts.nameOf(part));
         table.putObject("qualified_name").putArray("path").add(Parts.SCHEMA).add(Parts.nameOf(part));
-        var rows = new RowsAtSites(clauses);
         String problem = "its types would change";
-        for (Way way : List.<Way>of(new GroupsAtSites(clauses)::part, rows::withNamedColumns, rows::withAllColumns)) {
+        for (Way way : List.<Way>of(new GroupsAtSites(clauses)::part, new RowsAtSites(clauses)::part)) {
             try {
                 if (way.part() instanceof String sql) {
                     Parts.createView(database, part, sql, List.of());
@@ -148,7 +120,7 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
     }
 
     private String rewritten() throws SQLException {
-        return Syntax.sqlOfQuery(database, syntax.tree.at("/statements/0/node"));
+        return Syntax.sqlOfQuery(database, question.syntax().tree.at("/statements/0/node"));
     }
 
     private List<String> typesOf(String sql) throws SQLException {

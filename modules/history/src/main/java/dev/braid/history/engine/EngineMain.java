@@ -2,6 +2,7 @@ package dev.braid.history.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.util.Native;
+import dev.braid.history.dialect.Dialect;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Job;
@@ -20,9 +21,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.regex.Pattern;
 
 /** Takes jobs from its standard input, and ends when that does. Each job gets a database of its own. */
 public final class EngineMain {
@@ -31,6 +34,10 @@ public final class EngineMain {
 
     /** The JVM, DuckDB's code, and what DuckDB doesn't count. */
     private static final long OVERHEAD_BYTES = 400 << 20;
+
+    /** What an error tells of the translation, or of a function's code. */
+    private static final Pattern TRACES =
+            Pattern.compile("(?s)^Invalid Input Error: ([a-z.]+\\.[A-Z]\\w+: )?|\\s*\n(LINE \\d|\tat ).*");
 
     private static final long WATCH_MILLIS = 20;
     private static final long PROGRESS_MILLIS = 250;
@@ -52,6 +59,7 @@ public final class EngineMain {
             parser = new Database(memoryBytes, 1);
             Native.load();
         }
+        Macros.createAll(parser);
         parser.confineTo(null);
         next = newDatabase(memoryBytes, threads);
     }
@@ -131,12 +139,11 @@ public final class EngineMain {
         switch (job) {
             case Job.Check(Job.Text text) -> result.bytes(JSON.writeValueAsBytes(outline(text)));
             case Job.Select select ->
-                new Selection(next, new Syntax(parser, select.text().sql()), select)
-                        .answer()
-                        .writeTo(result);
+                new Selection(next, parser, select).answer().writeTo(result);
             case Job.Divide divide ->
                 result.bytes(JSON.writeValueAsBytes(
-                        new Divider(next, new Syntax(parser, divide.text().sql()), divide).split()));
+                        new Divider(next, Translated.in(next, parser, divide.text(), divide.relations()), divide)
+                                .split()));
             case Job.Part part ->
                 Parts.write(next, new Syntax(parser, part.text().sql()), part).writeTo(result);
             case Job.Pack pack -> FilePacker.pack(next, pack).writeTo(result);
@@ -144,16 +151,18 @@ public final class EngineMain {
     }
 
     private QuestionInputs outline(Job.Text text) throws SQLException, IOException {
-        var syntax = new Syntax(parser, text.sql());
-        parser.stopClock(text);
+        if (Catalogs.questionIn(parser, text.sql()) instanceof Syntax syntax)
+            return new QuestionInputs(List.of(), !syntax.catalogNames().isEmpty());
         var reads = new TreeMap<String, Span>(String.CASE_INSENSITIVE_ORDER);
-        for (Reading reading : Reading.allIn(syntax))
-            reads.merge(reading.name(), QuestionSpans.of(parser, reading, Scans.TIME), Span::around);
+        for (Dialect.Read read : Dialect.reads(text.sql(), Scans.TIME, text.nowMillis())) {
+            Reading reading = Reading.allIn(new Syntax(parser, read.sql())).getFirst();
+            reads.merge(read.relation(), QuestionSpans.of(parser, reading, Scans.TIME), Span::around);
+        }
         return new QuestionInputs(
                 reads.entrySet().stream()
                         .map(read -> new QuestionInputs.Read(read.getKey(), read.getValue()))
                         .toList(),
-                !syntax.catalogNames().isEmpty());
+                false);
     }
 
     private void reportProgress() {
@@ -179,6 +188,8 @@ public final class EngineMain {
             return new Unanswered(
                     Cause.TOO_COSTLY,
                     "it needs over " + (memoryBytes >> 20) + " MiB of memory; ask about less at a time");
+        if (message.contains("Division by zero")) message = "division by zero; divide by nullif(…, 0) to get null";
+        message = TRACES.matcher(message).replaceAll("");
         return new Unanswered(Cause.BAD_SQL, message.substring(0, Math.min(message.length(), 2000)));
     }
 

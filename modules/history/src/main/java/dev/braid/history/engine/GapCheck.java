@@ -18,12 +18,12 @@ record GapCheck(Database database, List<Job.Relation> relations) {
         for (Reading reading : Reading.allIn(syntax))
             for (Job.Relation relation : relations) {
                 if (!relation.name().equalsIgnoreCase(reading.name())) continue;
-                for (Span gap : relation.gaps()) if (reaches(reading, gap)) throw lack(relation, gap);
-                if (reaches(reading, relation.awaited())) throw behind(relation);
+                for (Span gap : relation.gaps()) if (reaches(database, reading, gap)) throw lack(relation, gap);
+                if (reaches(database, reading, relation.awaited())) throw behind(relation);
             }
     }
 
-    private boolean reaches(Reading reading, Span gap) throws SQLException {
+    static boolean reaches(Database database, Reading reading, Span gap) throws SQLException {
         if (!gap.hasWindows()) return false;
         Span near = gap.within(QuestionSpans.of(database, reading, Scans.TIME));
         String seconds =

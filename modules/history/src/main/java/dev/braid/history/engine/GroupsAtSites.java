@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupsAtSites {
     /** Those whose states are known to combine, in any order. */
     private static final Pattern COMBINED = Pattern.compile(
-            "count|count_star|count_?if|sum|avg|mean|min|max|bool_(and|or)|bit_(and|or|xor)|stddev(_pop|_samp)?|variance|var_(pop|samp)|arg_?(min|max)|(min|max)_by|any_value|median|quantile(_cont|_disc)?|approx_(quantile|count_distinct)");
+            "count|count_star|sum|avg|min|max|bool_(and|or)|bit_(and|or|xor)|stddev_(pop|samp)|var_(pop|samp)|arg_(min|max)|any_value|list|quantile_cont|approx_(quantile|count_distinct)");
 
     private static final List<String> AFTER_GROUPING = List.of("select_list", "having", "qualify", "modifiers");
 
@@ -40,13 +40,10 @@ final class GroupsAtSites {
     @Nullable
     String part() throws SQLException {
         ObjectNode select = clauses.select();
-        if (Clauses.has(select, Syntax::isDotCall)) return null;
-        if (!clauses.isDecidedAtSites() || Clauses.hasClass(select.path("select_list"), "STAR")) return null;
-        for (String field : AFTER_GROUPING)
-            if (Clauses.hasClass(select.path(field), "SUBQUERY", "LAMBDA", "POSITIONAL_REFERENCE")) return null;
+        if (!clauses.isDecidedAtSites()) return null;
+        for (String field : AFTER_GROUPING) if (Clauses.hasClass(select.path(field), "SUBQUERY")) return null;
         for (JsonNode key : keys()) if (Clauses.hasClass(key, "COLUMN_REF") || !clauses.isOfOneRow(key)) addKey(key);
         if (keyNames.isEmpty() && !hasAggregates()) return null;
-        for (String field : List.of("having", "qualify")) if (namesAliasOrColumn(select.path(field))) return null;
         Map<JsonNode, String> ownKeys = Map.copyOf(keyNames);
         select.set("group_expressions", overGroups(select.path("group_expressions"), ownKeys));
         for (String field : AFTER_GROUPING) select.set(field, overGroups(select.path(field), ownKeys));
@@ -63,17 +60,6 @@ final class GroupsAtSites {
         return items + clauses.source() + " GROUP BY " + (places.isEmpty() ? "()" : places) + " HAVING count(*) > 0";
     }
 
-    /** Whether a name outside the aggregates could be either. DuckDB's choice depends on the clause. */
-    private boolean namesAliasOrColumn(JsonNode node) {
-        if (clauses.columnOf(node) != null)
-            return isPartOfAKey(node) && !plain(clauses.itemFor(node)).equals(plain(node));
-        return !clauses.isAggregate(node) && node.valueStream().anyMatch(this::namesAliasOrColumn);
-    }
-
-    private boolean isPartOfAKey(JsonNode column) {
-        return keyNames.keySet().stream().anyMatch(key -> Clauses.has(key, plain(column)::equals));
-    }
-
     private boolean hasAggregates() {
         return AFTER_GROUPING.stream()
                 .anyMatch(field -> Clauses.has(clauses.select().path(field), clauses::isAggregate));
@@ -87,14 +73,8 @@ final class GroupsAtSites {
                 && select.path("group_sets").isEmpty()
                 && !hasAggregates()
                 && !Clauses.hasClass(select, "WINDOW");
-        if (isOnlyDistinct || select.path("aggregate_handling").asText().equals("FORCE_AGGREGATES"))
-            return select.path("select_list")
-                    .valueStream()
-                    .filter(item -> !Clauses.has(item, clauses::isAggregate))
-                    .toList();
-        return select.path("group_expressions")
+        return select.path(isOnlyDistinct ? "select_list" : "group_expressions")
                 .valueStream()
-                .map(term -> clauses.columnOf(term) == null ? clauses.itemFor(term) : term)
                 .toList();
     }
 
@@ -108,8 +88,7 @@ final class GroupsAtSites {
     /** A copy that reads the part's keys and states. */
     private JsonNode overGroups(JsonNode node, Map<JsonNode, String> keys) {
         if (clauses.columnOf(node) != null) {
-            // A name that the part lacks could be taken for a column of an outer SELECT.
-            fits &= keys.containsKey(plain(node)) || !clauses.itemFor(node).equals(node);
+            fits &= keys.containsKey(plain(node));
             return node;
         }
         if (clauses.isAggregate(node))
@@ -131,9 +110,9 @@ final class GroupsAtSites {
                         ((ObjectNode) each).set("expression", addKey(each.path("expression")));
             return copy;
         }
-        // WITHIN GROUP gives a quantile its argument, and any other order would be lost.
+        // An order would be lost.
         fits &= COMBINED.matcher(function).matches()
-                && (call.at("/order_bys/orders").isEmpty() || function.startsWith("quantile"));
+                && call.at("/order_bys/orders").isEmpty();
         String name = "#state" + stateNames.size();
         JsonNode state =
                 column(stateNames.computeIfAbsent(((ObjectNode) plain(call)).put("export_state", true), _ -> name));

@@ -12,8 +12,7 @@ import java.util.List;
 final class LeftOutFunction {
     private LeftOutFunction() {}
 
-    static void create(Database database, Syntax question, List<Job.LeftOut> queries) throws SQLException {
-        if (!question.functions().contains("left_out")) return;
+    static void create(Database database, List<Job.LeftOut> queries) throws SQLException {
         var sql = new StringBuilder("CREATE TEMP MACRO left_out(named, place, moment) AS CASE WHEN false THEN false");
         for (Job.LeftOut query : queries)
             sql.append(" WHEN lower(named) = lower(%s) THEN %s".formatted(text(query.query()), inAny(query.spans())));

@@ -22,7 +22,8 @@ final class Parts {
     static Answer write(Database database, Syntax syntax, Job.Part job) throws SQLException, IOException {
         // The footers of a month of raw rows take more memory than a question has, and DuckDB counts little of it.
         database.execute("SET parquet_metadata_cache = false");
-        Selection.furnish(database, syntax, job.text(), List.of(job.rows()), new AddedColumns(database, job.stream()));
+        var _ = new View(database, job.rows()).create(new AddedColumns(database, job.stream()));
+        Macros.create(database, syntax.functions(), job.text().leftOut());
         database.execute("SET preserve_insertion_order = false; ATTACH " + Database.text(job.target())
                 + " AS result (BLOCK_SIZE 16384, STORAGE_VERSION 'latest')");
         database.confineTo(job.directory());

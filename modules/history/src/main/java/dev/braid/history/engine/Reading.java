@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param conditions a row that fails one has no effect on the answer
  */
 record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> conditions) {
-    /** Those whose value depends on where and when they run. {@link Database#stopClock} fixes the other clocks. */
-    private static final Pattern UNREPEATABLE = Pattern.compile(
-            "random|setseed|uuid(v[47])?|gen_random_uuid|age|get_current_time|current_(?!date).*|txid_current|error|sleep_ms|pg_.*|vector_type|unnest|unlist|generate_subscripts|regexp_split_to_table");
-
-    private static final Set<String> CLOCKS = Set.of("current_timestamp", "current_date");
     private static final Set<String> ROW_WISE = Set.of(
             "", "BETWEEN", "CASE", "CAST", "COMPARISON", "CONJUNCTION", "CONSTANT", "FUNCTION", "OPERATOR", "TYPE");
 
@@ -50,10 +44,8 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
 
     /** Whether an expression has the same value wherever a row with the same values in these columns is. */
     boolean dependsOnlyOn(JsonNode node, Set<String> columns) {
-        if (columnOf(node) instanceof String column) return columns.contains(column) || CLOCKS.contains(column);
+        if (columnOf(node) instanceof String column) return columns.contains(column);
         return ROW_WISE.contains(node.path("class").asText())
-                && !Syntax.isDotCall(node)
-                && !UNREPEATABLE.matcher(Syntax.functionOf(node)).matches()
                 && node.valueStream().allMatch(child -> dependsOnlyOn(child, columns));
     }
 
@@ -78,9 +70,7 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
         switch (node.path("type").asText()) {
             case "BASE_TABLE" -> all.add(new Reading((ObjectNode) node, null, List.of()));
             case "SELECT_NODE" -> {
-                if (node.path("sample").isObject()) find(node.path("from_table"), all);
-                else
-                    findInSource(node.path("from_table"), (ObjectNode) node, conjuncts(node.path("where_clause")), all);
+                findInSource(node.path("from_table"), (ObjectNode) node, conjuncts(node.path("where_clause")), all);
                 for (var field : node.properties())
                     if (!field.getKey().equals("from_table")) find(field.getValue(), all);
             }
@@ -91,9 +81,7 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
     }
 
     private static void findInSource(JsonNode source, ObjectNode select, List<JsonNode> conditions, List<Reading> all) {
-        boolean isPlain = !source.path("sample").isObject()
-                && source.path("column_name_alias").isEmpty();
-        switch (isPlain ? source.path("type").asText() : "") {
+        switch (source.path("type").asText()) {
             case "BASE_TABLE" -> all.add(new Reading((ObjectNode) source, select, conditions));
             case "JOIN" -> {
                 String join = source.path("ref_type").asText() + " "

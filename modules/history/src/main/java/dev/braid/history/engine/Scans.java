@@ -3,6 +3,7 @@ package dev.braid.history.engine;
 import static dev.braid.history.engine.Database.name;
 import static dev.braid.history.engine.Database.text;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 
 /** The SQL that reads pieces of either format as the same rows. */
@@ -72,6 +74,20 @@ final class Scans {
         return scans;
     }
 
+    /** SELECTs with the time and the notes of each window, which read as little else as they can. */
+    static List<String> ofNotes(List<String> files, Span span) throws IOException {
+        Map<Boolean, List<String>> isPacked = files.stream().collect(partitioningBy(file -> file.endsWith(".parquet")));
+        var scans = new ArrayList<String>();
+        for (Scan scan : of(Job.Kind.RESULTS, isPacked.getOrDefault(true, List.of()), span)) scans.add(scan.sql());
+        List<String> spooled = isPacked.getOrDefault(false, List.of());
+        if (!spooled.isEmpty()) scans.add("""
+                SELECT to_timestamp("window") AS window_time, partial AS window_partial, more_rows AS window_more_rows
+                FROM read_json(%s, format = 'newline_delimited', hive_partitioning = false, maximum_object_size = %s,
+                    columns = {'window': 'BIGINT', 'partial': 'BOOLEAN', 'more_rows': 'BIGINT'})
+                WHERE "window" >= %s AND "window" < %s""".formatted(list(spooled), MOST_LINE_BYTES, span.from(), span.to()));
+        return scans;
+    }
+
     static String union(List<String> selects) {
         return String.join(" UNION ALL BY NAME ", selects);
     }
@@ -97,12 +113,12 @@ final class Scans {
                 .collect(joining(", ", "STRUCT(", ")[]"));
         return """
                 (SELECT to_timestamp("window") AS window_time, %s, window_row::INTEGER AS window_row,
-                    missing_sources AS window_missing_sources, partial AS window_partial, more_rows AS window_more_rows,
-                    left_out_sites AS window_left_out_sites
+                    missing_sources AS window_missing_sources, partial AS window_partial,
+                    coalesce(owners_more_rows[window_row], more_rows) AS window_more_rows, left_out_sites AS window_left_out_sites
                 FROM (SELECT * EXCLUDE ("rows"), unnest("rows") AS r, unnest(range(1, len("rows") + 1)) AS window_row
                     FROM read_json(%s, format = 'newline_delimited', hive_partitioning = false, maximum_object_size = %s,
                         columns = {'window': 'BIGINT', 'missing_sources': 'INTEGER', 'partial': 'BOOLEAN',
-                            'more_rows': 'BIGINT', 'left_out_sites': 'VARCHAR', 'rows': %s})))""".formatted(
+                            'more_rows': 'BIGINT', 'owners_more_rows': 'BIGINT[]', 'left_out_sites': 'VARCHAR', 'rows': %s})))""".formatted(
                 columns.stream().map(Scans::value).collect(joining(", ")), list(files), MOST_LINE_BYTES, text(row));
     }
 

@@ -1,74 +1,92 @@
 package dev.braid.history.engine;
 
+import dev.braid.history.dialect.Dialect;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
+import dev.braid.history.values.Texts;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one question, in a database that has a view of each relation and nothing else. */
-record Selection(Database database, Syntax syntax, Job.Select job) {
+record Selection(Database database, Database parser, Job.Select job) {
     Answer answer() throws SQLException, IOException {
-        furnish(database, syntax, job.text(), job.relations());
+        if (Catalogs.questionIn(parser, job.text().sql()) instanceof Syntax syntax) return aboutCatalog(syntax);
+        var question = Translated.in(database, parser, job.text(), job.relations());
+        Dialect.Translation translation = question.translation();
+        if (translation.parameters() instanceof List<Answer.Column> parameters) return ofParameters(parameters);
+        if (job.describeOnly()) return new Answer(translation.columns(), 0, new byte[0]);
         if (job.split() instanceof Split split)
             for (int i = 0; i < split.parts().size(); i++)
                 Parts.createView(
                         database, i, split.parts().get(i).sql(), job.partFiles().get(i));
-        // A tenant's rows have been copied out of the files, which hold others' too.
-        database.confineTo(
-                job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
-        var implied = new ImpliedTypes(database, syntax);
-        if (job.describeOnly() && !ImpliedTypes.parametersIn(syntax).isEmpty()) return implied.ofParameters();
-        implied.refuseRounding();
-        database.execute("BEGIN TRANSACTION READ ONLY");
-        try (PreparedStatement statement = database.prepare(job.text().sql())) {
-            List<Answer.Column> columns = columnsOf(statement.getMetaData());
-            if (job.describeOnly()) return new Answer(columns, 0, new byte[0]);
-            new GapCheck(database, job.relations()).check(syntax);
-            if (!(job.split() instanceof Split split)) return run(statement, columns);
-            try (PreparedStatement merging = database.prepare(split.sql())) {
-                return run(merging, columns);
-            }
+        confine();
+        try (PreparedStatement statement =
+                database.prepare(job.split() instanceof Split split ? split.sql() : translation.sql())) {
+            new GapCheck(database, job.relations()).check(question.syntax());
+            Answer.Remarks remarks = new WindowNotes(database, job.relations()).of(question);
+            return run(statement, translation.columns()).with(remarks);
         }
     }
 
-    /** Gives a database all that a statement may name. */
-    static void furnish(Database database, Syntax syntax, Job.Text text, List<Job.Relation> relations)
-            throws SQLException, IOException {
-        furnish(database, syntax, text, relations, new AddedColumns(database, List.of()));
+    private Answer aboutCatalog(Syntax syntax) throws SQLException, IOException {
+        for (Job.Relation relation : job.relations()) {
+            var _ = new View(database, relation).create(new AddedColumns(database, List.of()));
+        }
+        Catalogs.create(database, syntax, job.relations());
+        confine();
+        try (PreparedStatement statement = database.prepare(job.text().sql())) {
+            ParameterMetaData given = statement.getParameterMetaData();
+            var parameters = new ArrayList<Answer.Column>();
+            for (int i = 1; i <= given.getParameterCount(); i++)
+                parameters.add(new Answer.Column(
+                        Integer.toString(i),
+                        ValueType.ofDuckDb(given.getParameterTypeName(i).replace("[]", ""))));
+            if (!parameters.isEmpty()) return ofParameters(parameters);
+            List<Answer.Column> columns = columnsOf(statement.getMetaData(), syntax);
+            return job.describeOnly() ? new Answer(columns, 0, new byte[0]) : run(statement, columns);
+        }
     }
 
-    static void furnish(
-            Database database, Syntax syntax, Job.Text text, List<Job.Relation> relations, AddedColumns added)
-            throws SQLException, IOException {
-        for (Job.Relation relation : relations) new View(database, relation).create(added);
-        Catalogs.create(database, syntax, relations);
-        LeftOutFunction.create(database, syntax, text.leftOut());
-        database.stopClock(text);
+    private Answer ofParameters(List<Answer.Column> parameters) {
+        if (!job.describeOnly()) throw new Unanswered(Cause.BAD_SQL, "a parameter has no value");
+        return new Answer(parameters, 0, new byte[0]);
+    }
+
+    private void confine() throws SQLException {
+        // A tenant's rows have been copied out of the files, which hold others' too.
+        database.confineTo(
+                job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
+        database.execute("BEGIN TRANSACTION READ ONLY");
     }
 
     private Answer run(PreparedStatement statement, List<Answer.Column> columns) throws SQLException {
         database.executeWatched(statement);
         try (ResultSet rows = statement.getResultSet()) {
             return read(rows, columns);
+        } catch (ArithmeticException | DateTimeException _) {
+            throw new Unanswered(Cause.BAD_VALUE, "a time or an interval is out of range");
         }
     }
 
-    private List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {
+    private static List<Answer.Column> columnsOf(ResultSetMetaData described, Syntax syntax) throws SQLException {
         var columns = new ArrayList<Answer.Column>();
         for (int i = 1; i <= described.getColumnCount(); i++) {
             String name = syntax.nameOfCall(i - 1, described.getColumnCount()) instanceof String function
@@ -95,19 +113,19 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
     }
 
     private static @Nullable String textOf(ResultSet rows, int column, ValueType type) throws SQLException {
-        if (type == ValueType.TIMESTAMP)
-            return rows.getObject(column, LocalDateTime.class) instanceof LocalDateTime time
-                    ? ValueType.TIME.format(time)
-                    : null;
-        return switch (rows.getObject(column)) {
+        String plain = switch (rows.getObject(column)) {
             case null -> null;
-            case Boolean truth -> truth ? "t" : "f";
             case BigDecimal number -> number.toPlainString();
             case OffsetDateTime time ->
-                ValueType.TIME.format(time.withOffsetSameInstant(ZoneOffset.UTC)) + ValueType.UTC;
+                Long.toString(Math.multiplyExact(time.toEpochSecond(), 1_000_000) + time.getNano() / 1000);
+            case LocalDate date -> Long.toString(date.toEpochDay());
+            case Timestamp _ ->
+                Texts.read(type, rows.getObject(column, LocalDateTime.class).toString());
             case Number number -> number.toString();
-            case String text -> text;
+            // An earlier version may have had text in its place.
+            case String text when type == ValueType.INET || type == ValueType.CIDR -> Texts.read(type, text);
             default -> rows.getString(column);
         };
+        return plain == null ? null : Texts.write(type, plain);
     }
 }

@@ -100,12 +100,6 @@ final class Syntax {
         return functions;
     }
 
-    boolean callsInACondition(String function) {
-        return tree.findValues("where_clause").stream()
-                .flatMap(condition -> condition.findParents("function_name").stream())
-                .anyMatch(call -> functionOf(call).equals(function));
-    }
-
     /** @param local the names that WITH clauses have given */
     private void check(JsonNode node, Set<String> local) {
         String type = node.path("type").asText();
@@ -154,14 +148,6 @@ final class Syntax {
         if (Catalogs.has(schema, name)) catalogNames.add(name);
         else if (schema.isEmpty() || schema.equals("public")) relations.add(table);
         else throw new Unanswered(Cause.UNKNOWN_NAME, "there is no " + schema + "." + name);
-    }
-
-    /** DuckDB parses {@code v.abs()} as a call in the schema {@code v}, so the tree doesn't show the column that it reads. */
-    static boolean isDotCall(JsonNode node) {
-        JsonNode path = node.at("/qualified_name/path");
-        return node.has("function_name")
-                && path.size() > 1
-                && !Set.of("main", "pg_catalog").contains(lowerCase(path.get(path.size() - 2)));
     }
 
     /** A name as DuckDB compares it, which ignores the case of only the letters A to Z. */

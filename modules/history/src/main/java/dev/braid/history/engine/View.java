@@ -2,7 +2,10 @@ package dev.braid.history.engine;
 
 import static dev.braid.history.engine.Database.name;
 
+import dev.braid.history.dialect.Dialect;
+import dev.braid.history.dialect.SqlType;
 import dev.braid.history.job.Job;
+import dev.braid.history.job.ValueType;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
@@ -11,6 +14,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +26,10 @@ import java.util.TreeMap;
  * whose name now has another type gets its own type after that name.
  */
 final class View {
+    private static final String NOTES = """
+        NULL::INTEGER AS window_row, NULL::INTEGER AS window_missing_sources, NULL::BOOLEAN AS window_partial,
+        NULL::BIGINT AS window_more_rows, NULL::VARCHAR AS window_left_out_sites""";
+
     private final Database database;
     private final Job.Relation relation;
     private final Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -30,17 +39,19 @@ final class View {
         this.relation = relation;
     }
 
-    void create(AddedColumns added) throws SQLException, IOException {
+    /** Gives its columns. */
+    List<Dialect.Column> create(AddedColumns added) throws SQLException, IOException {
         var nulls = new ArrayList<String>();
         if (relation.kind() == Job.Kind.RESULTS) nulls.add("NULL::TIMESTAMPTZ AS " + Scans.TIME);
         for (StoredColumn column : relation.columns())
             nulls.add("NULL::" + column.type() + " AS "
                     + name(shownName(Scans.nameIn(relation.kind(), column.name()), column.type())));
+        if (relation.kind() == Job.Kind.RESULTS) nulls.add(NOTES);
         var parts = new ArrayList<>(List.of("SELECT " + String.join(", ", nulls) + " WHERE false"));
         int shape = SpoolWriter.shapeOf(relation.columns());
         String notes = String.join(", ", Scans.NOTES);
         String shown = switch (relation.kind()) {
-            case RESULTS -> "* EXCLUDE (" + notes + ")";
+            case RESULTS -> "*";
             case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")";
             case RAW_ROWS ->
                 "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
@@ -58,6 +69,29 @@ final class View {
             database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.storedName(column)) + " = "
                     + Database.text(tenant));
         else database.execute("CREATE VIEW " + named);
+        return columns();
+    }
+
+    private List<Dialect.Column> columns() throws SQLException {
+        var addresses = new HashMap<String, ValueType>();
+        relation.addresses().forEach((column, type) -> addresses.put(Scans.nameIn(relation.kind(), column), type));
+        var columns = new ArrayList<Dialect.Column>();
+        try (PreparedStatement statement = database.prepare("FROM public." + name(relation.name()))) {
+            ResultSetMetaData held = statement.getMetaData();
+            for (int i = 1; i <= held.getColumnCount(); i++) {
+                String column = held.getColumnName(i);
+                ValueType kind = addresses.getOrDefault(column, ValueType.ofDuckDb(held.getColumnTypeName(i)));
+                boolean isNote = relation.kind() == Job.Kind.RESULTS && Scans.NOTES.contains(column);
+                // A row's place would tell of other tenants' rows.
+                if (isNote && relation.owner() != null && column.equals("window_row")) continue;
+                columns.add(new Dialect.Column(
+                        column,
+                        kind == ValueType.NUMERIC ? SqlType.fixed(held.getScale(i)) : SqlType.of(kind),
+                        isNote));
+            }
+        }
+        columns.sort(Comparator.comparing(Dialect.Column::isHidden));
+        return columns;
     }
 
     private String renamed(String rows) throws SQLException {

@@ -9,9 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The rows that answer a question.
  *
  * @param values row after row, each value as {@link #writeValue} wrote it, in the text that PostgreSQL would give
- * @param leftOutSites those that some window which the question could read left out
  */
-public record Answer(List<Column> columns, int rowCount, byte[] values, List<String> leftOutSites) {
+public record Answer(List<Column> columns, int rowCount, byte[] values, Remarks remarks) {
     /** A node holds a whole answer in memory. */
     public static final int MOST_BYTES = 8 << 20;
 
@@ -20,12 +19,30 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, List<Str
     /** A column of an answer. */
     public record Column(String name, ValueType type) {}
 
+    /**
+     * What the windows that the question could read said besides their rows.
+     *
+     * @param cut the queries of which one had {@code more_rows}
+     * @param partial those of which one was partial
+     */
+    public record Remarks(List<String> leftOutSites, List<String> cut, List<String> partial) {
+        public static final Remarks NONE = new Remarks(List.of(), List.of(), List.of());
+    }
+
     public Answer(List<Column> columns, int rowCount, byte[] values) {
-        this(columns, rowCount, values, List.of());
+        this(columns, rowCount, values, Remarks.NONE);
+    }
+
+    public Answer with(Remarks said) {
+        return new Answer(columns, rowCount, values, said);
     }
 
     public Answer leavingOut(List<String> sites) {
-        return new Answer(columns, rowCount, values, sites);
+        return with(new Remarks(sites, remarks.cut, remarks.partial));
+    }
+
+    public List<String> leftOutSites() {
+        return remarks.leftOutSites;
     }
 
     public static void writeValue(WireWriter out, @Nullable String value) {
@@ -47,11 +64,17 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, List<Str
     public void writeTo(WireWriter out) {
         out.list(
                 columns, (_, column) -> out.text(column.name()).u8(column.type().ordinal()));
-        out.varint(rowCount).bytes(values).list(leftOutSites, WireWriter::text);
+        out.varint(rowCount).bytes(values);
+        for (List<String> names : List.of(remarks.leftOutSites, remarks.cut, remarks.partial))
+            out.list(names, WireWriter::text);
     }
 
     public static Answer readFrom(WireReader in) {
         List<Column> columns = in.list(_ -> new Column(in.text(), in.oneOf(ValueType.values())));
-        return new Answer(columns, in.bounded(Integer.MAX_VALUE), in.bytes(), in.list(WireReader::text));
+        return new Answer(
+                columns,
+                in.bounded(Integer.MAX_VALUE),
+                in.bytes(),
+                new Remarks(in.list(WireReader::text), in.list(WireReader::text), in.list(WireReader::text)));
     }
 }

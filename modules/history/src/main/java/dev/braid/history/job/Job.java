@@ -3,9 +3,14 @@ package dev.braid.history.job;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.catalog.LeftOutSpan;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Work for an engine. Files are named by their paths, which end in their pieces' names. */
@@ -49,6 +54,8 @@ public sealed interface Job {
      * @param span the files' other rows don't count
      * @param gaps the parts of the span that no file has
      * @param awaited the windows after the span that have ended, and that other nodes may have
+     * @param addresses the columns that are inet or cidr, which files have as text
+     * @param partial the windows that are so, as far as the catalog still knows
      */
     record Relation(
             Kind kind,
@@ -58,7 +65,28 @@ public sealed interface Job {
             Span span,
             List<Span> gaps,
             Span awaited,
-            @Nullable Owner owner) {}
+            @Nullable Owner owner,
+            Map<String, ValueType> addresses,
+            List<Span> partial) {
+        /** A stream's rows. */
+        public static Relation ofStream(
+                String name,
+                List<StoredColumn> columns,
+                List<String> files,
+                Span span,
+                Map<String, ValueType> addresses) {
+            return new Relation(
+                    Kind.RAW_ROWS, name, columns, files, span, List.of(), Span.NEVER, null, addresses, List.of());
+        }
+
+        public static Map<String, ValueType> addressesIn(Schema schema) {
+            var addresses = new HashMap<String, ValueType>();
+            for (Field field : schema.fields())
+                if (field.type().equals(Type.INET)) addresses.put(field.name(), ValueType.INET);
+                else if (field.type().equals(Type.CIDR)) addresses.put(field.name(), ValueType.CIDR);
+            return addresses;
+        }
+    }
 
     /** Only the rows with this tenant in this column can be seen. */
     record Owner(String column, String tenant) {}

@@ -1,11 +1,5 @@
 package dev.braid.history.job;
 
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
-import java.util.Locale;
-
 /** The types of an answer's values, as PostgreSQL numbers and names them. Any other is given as text. */
 public enum ValueType {
     BOOL(16, "boolean"),
@@ -18,15 +12,9 @@ public enum ValueType {
     DATE(1082, "date"),
     TIMESTAMP(1114, "timestamp without time zone"),
     TIMESTAMPTZ(1184, "timestamp with time zone"),
-    INTERVAL(1186, "interval");
-
-    /** The text of a timestamp. One with a time zone is in UTC, and ends in {@link #UTC}. */
-    public static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
-            .appendPattern("uuuu-MM-dd HH:mm:ss")
-            .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
-            .toFormatter(Locale.ROOT);
-
-    public static final String UTC = "+00";
+    INTERVAL(1186, "interval"),
+    INET(869, "inet"),
+    CIDR(650, "cidr");
 
     public final int oid;
     public final String sqlName;
@@ -34,10 +22,6 @@ public enum ValueType {
     ValueType(int oid, String sqlName) {
         this.oid = oid;
         this.sqlName = sqlName;
-    }
-
-    public static LocalDateTime timeOf(String text) {
-        return LocalDateTime.parse(text.endsWith(UTC) ? text.substring(0, text.length() - UTC.length()) : text, TIME);
     }
 
     public static ValueType ofDuckDb(String type) {

@@ -3,13 +3,15 @@ package dev.braid.history.postgres;
 import dev.braid.frame.NetText;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
-import dev.braid.history.job.ValueType;
+import dev.braid.history.values.ArrayText;
 import dev.braid.wire.MalformedException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's value. It is read here as PostgreSQL reads its type, since the engine would round what doesn't fit.
+ * A client's value. For a script, it is read here as PostgreSQL reads its type.
  *
  * @param text null for NULL
  */
@@ -31,18 +33,10 @@ record Argument(int oid, @Nullable String text) {
     private static final Pattern TIME = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d[\\d:.]*))? ?(?:UTC|(Z|[+-][\\d:]+))?",
             Pattern.CASE_INSENSITIVE);
-    private static final Pattern FRACTION = Pattern.compile("(?=.*[.eE])[+-]?+\\.?\\d[\\d.]*+([eE][+-]?\\d+)?");
-    private static final Pattern ITEM = Pattern.compile(
-            "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
-
-    /** Whether the engine could misread it as a bare string. Others are spared the look at their place. */
-    boolean needsType() {
-        if (oid != UNTYPED || text == null) return false;
-        Matcher time = TIME.matcher(text);
-        return text.startsWith("{")
-                || FRACTION.matcher(text.strip()).matches()
-                || (time.matches() && time.group(2) == null && time.group(3) != null);
-    }
+    private static final DateTimeFormatter LOCAL = new DateTimeFormatterBuilder()
+            .appendPattern("uuuu-MM-dd HH:mm:ss")
+            .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
+            .toFormatter(Locale.ROOT);
 
     /** With this type, if it has none. */
     Argument orAs(int implied) {
@@ -62,52 +56,20 @@ record Argument(int oid, @Nullable String text) {
     /** Those of an array. */
     List<Argument> items() {
         int type = Objects.requireNonNull(ClientType.of(oid)).oid;
-        String array = text == null ? "{NULL}" : text.strip();
-        var items = new ArrayList<Argument>();
-        if (array.equals("{}")) return items;
-        for (Matcher item = ITEM.matcher(array.startsWith("{") ? array.substring(1) : ""); item.find(); ) {
-            if (item.group(1) instanceof String quoted)
-                items.add(new Argument(type, quoted.replaceAll("(?s)\\\\(.)", "$1")));
-            else
-                items.add(new Argument(
-                        type,
-                        item.group(2).strip().equalsIgnoreCase("null")
-                                ? null
-                                : item.group(2).strip()));
-            if (item.group().endsWith("}")) return items;
-        }
-        throw new Unanswered(Cause.BAD_SQL, "an array must have one dimension, as in {1,2}");
+        return ArrayText.items(text == null ? "{NULL}" : text).stream()
+                .map(item -> new Argument(type, item.orElse(null)))
+                .toList();
     }
 
-    /** As the engine of questions takes it. */
+    /** As a constant of a question. Drivers send addresses as text too, so a text takes the type of its place. */
     String inQuestion() {
-        ClientType type = ClientType.of(oid);
-        if (type == null) return text == null ? "NULL" : Values.quote(text);
-        String name = switch (type) {
-            case TEXT, VARCHAR, INET, CIDR -> "text";
-            case FLOAT4 -> "float8";
-            default -> type.names.getFirst();
-        };
-        if (isArray()) {
-            String list = text == null
-                    ? "NULL"
-                    : items().stream().map(Argument::inQuestion).collect(Collectors.joining(", ", "[", "]"));
-            // Each numeric has its own scale.
-            return list.contains("DECIMAL") && type == ClientType.NUMERIC ? list : list + "::" + name + "[]";
-        }
-        String value = text == null ? "NULL" : Values.quote(plain(type, text));
-        if (type == ClientType.NUMERIC && text != null) return value + "::" + decimalFor(plain(type, text));
-        return name.equals("text") ? value : value + "::" + name;
-    }
-
-    /**
-     * The engine's type for a number without an exponent. Where two types need over 38 digits together, the engine rounds, so this one
-     * leaves room for any column's places. With under 19 digits, its products could overflow.
-     */
-    static String decimalFor(String number) {
-        long digits = number.chars().filter(Character::isDigit).count();
-        int places = number.contains(".") ? number.length() - 1 - number.indexOf('.') : 0;
-        return "DECIMAL(" + Math.clamp(digits, 19, 38) + ", " + places + ")";
+        String quoted = text == null ? "NULL" : Values.quote(text);
+        if (!(ClientType.of(oid) instanceof ClientType type)) return quoted;
+        if (text != null && isArray())
+            return items().stream().map(Argument::inQuestion).collect(Collectors.joining(", ", "ARRAY[", "]"));
+        if (isArray() || type == ClientType.TEXT || type == ClientType.VARCHAR) return quoted;
+        if (type != ClientType.FLOAT4) return quoted + "::" + type.names.getFirst();
+        return new Argument(ClientType.FLOAT8.oid, text == null ? null : plain(type, text)).inQuestion();
     }
 
     /** As a constant of a script. */
@@ -159,9 +121,7 @@ record Argument(int oid, @Nullable String text) {
                 case NUMERIC -> number(bare).toPlainString();
                 case DATE -> time(bare, false).toLocalDate().toString();
                 case TIMESTAMP, TIMESTAMPTZ ->
-                    bare.matches("-?infinity")
-                            ? bare
-                            : ValueType.TIME.format(time(bare, type == ClientType.TIMESTAMPTZ));
+                    bare.matches("-?infinity") ? bare : LOCAL.format(time(bare, type == ClientType.TIMESTAMPTZ));
                 case INET ->
                     NetText.formatAddress(NetText.address(bare.replaceFirst(bare.contains(":") ? "/128$" : "/32$", ""))
                             .unmapped());

@@ -142,6 +142,11 @@ final class ChangeStatement {
         int end = cast == null ? at + 1 : cast.end;
         Argument value = cast == null ? given.orAs(impliedAt(at, end)) : converted(given, cast);
         int from = at;
+        // A script would obey the offset in TIMESTAMP '…', which PostgreSQL passes over.
+        if (cast == null && typeBefore(at) instanceof Cast named) {
+            value = given.castTo(named.oid);
+            from = named.end;
+        }
         String constant;
         if (value.isArray() && quantifierOf(at, end) >= 0) {
             from = quantifierOf(at, end++);
@@ -176,6 +181,16 @@ final class ChangeStatement {
             if (rounded.precision() <= size) return new Argument(cast.oid, rounded.toPlainString());
         } else if (cast.oid == ClientType.VARCHAR.oid && text.length() <= size) return new Argument(cast.oid, text);
         throw new Unanswered(Cause.UNSUPPORTED, "a cast may not cut a value short here");
+    }
+
+    /** The type of a time that is named before its text. Its {@code end} is where that name begins. */
+    private @Nullable Cast typeBefore(int at) {
+        for (int start : List.of(at - 1, at - 4))
+            if (start >= 0
+                    && ClientType.named(String.join(" ", words.subList(start, at))) instanceof ClientType type
+                    && (type == ClientType.TIMESTAMP || type == ClientType.TIMESTAMPTZ))
+                return new Cast(type.oid, null, 0, start);
+        return null;
     }
 
     private @Nullable Cast castAt(int at) {

@@ -195,7 +195,6 @@ final class ClientSession {
             arguments.add(new Argument(
                     type, value == null ? null : isBinary ? Values.decode(type, value) : Wire.utf8(value)));
         }
-        if (arguments.stream().anyMatch(Argument::needsType)) settleTypes(prepared);
         for (int i = 0; i < count; i++)
             arguments.set(i, arguments.get(i).orAs(prepared.types().get(i)));
         hold(name, bound(prepared, prepared.statement(), arguments, numbers(message, message::getShort)));
@@ -224,8 +223,7 @@ final class ClientSession {
                 Set.copyOf(statement.tokens()),
                 parameters.stream().filter(it -> it.startsWith("$")).toList())) {
             Set<Integer> arrays = statement.arrayParameters();
-            for (Answer.Column use : ask(
-                            statement.sqlWithParameters(parameters, transaction::show), Questions.Wanted.COLUMNS)
+            for (Answer.Column use : ask(statement.sql(parameters, transaction::show), Questions.Wanted.COLUMNS)
                     .columns()) {
                 int number = Integer.parseInt(use.name());
                 ClientType type = ClientType.of(use.type());
@@ -337,7 +335,9 @@ final class ClientSession {
         transaction.requireUnfailed();
         if (TypeLookUp.is(written) && arguments.size() == 1)
             return new Bound.Answered(source, new Portal(TypeLookUp.answer(arguments.getFirst()), formats));
-        ClientStatement statement = written.withEscapes(arguments);
+        boolean lacksEscapes = isChange(written)
+                || written.words().stream().anyMatch(word -> word.matches("pg_\\w+|information_schema"));
+        ClientStatement statement = lacksEscapes ? written.withEscapes(arguments) : written;
         if (isChange(statement))
             return new Bound.Changing(new ChangeStatement(statement, visit::columnsOf).with(arguments));
         return new Bound.Unasked(

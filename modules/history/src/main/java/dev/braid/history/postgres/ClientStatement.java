@@ -33,9 +33,7 @@ record ClientStatement(List<String> tokens) {
 
     private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE = Pattern.compile("''|\\\\(.)", Pattern.DOTALL);
-    private static final Pattern QUOTED_NUMBER = Pattern.compile("'(-?\\d*+\\.?\\d*+)'");
     private static final int MOST_OPERAND_TOKENS = 1000;
-    private static final String BARE_NUMERIC = "DECIMAL(38, 12)";
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype", "regproc");
     private static final Pattern ALIAS = Pattern.compile(
             "(?i)(?!(where|group|having|order|limit|offset|union|except|intersect|join|inner|left|right|full|cross|natural|on|using|with|window|fetch)$)\\w+");
@@ -160,12 +158,10 @@ record ClientStatement(List<String> tokens) {
             else if (OBJECT_TYPES.contains(tokens.get(at))) {
                 sql.append("text");
                 at++;
-            } else if (isBareNumeric(at)) sql.append(typeOfCast(at++));
-            else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
+            } else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
                 sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
             } else {
-                refuseRoundingCast(at);
                 String token = tokens.get(at++);
                 sql.append(parameterOf(token) == 0 ? token : "(" + arguments.get(parameterOf(token) - 1) + ")");
             }
@@ -173,12 +169,7 @@ record ClientStatement(List<String> tokens) {
         return sql.toString();
     }
 
-    /** The same, for finding the types of the parameters that have no expression. One in ANY or ALL stands for an item. */
-    String sqlWithParameters(List<String> arguments, UnaryOperator<String> settings) {
-        return sql(arguments, settings).replaceAll("(?i)\\b(?:any|all|some) ?(\\( ?\\(\\$\\d+\\) ?\\))", "$1");
-    }
-
-    /** PostgreSQL's LIKE escapes with a backslash unless it is told otherwise, and neither dialect here does. */
+    /** PostgreSQL's LIKE escapes with a backslash unless it is told otherwise, and neither scripts nor questions about the catalog do. */
     ClientStatement withEscapes(List<Argument> arguments) {
         var ends = new TreeSet<Integer>();
         for (int like = 0; like < tokens.size(); like++) {
@@ -251,27 +242,6 @@ record ClientStatement(List<String> tokens) {
             respelled.set(end, "))");
         } else if (!spells(function, "generate_series") && !spells(function, "unnest")) return;
         respelled.set(aliasAt, tokens.get(aliasAt) + "(" + tokens.get(aliasAt) + ")");
-    }
-
-    /** DuckDB reads {@code '1.5'::int} as 2. */
-    private void refuseRoundingCast(int at) {
-        if (!spells(at + 1, ":", ":") || spells(at + 4, "[") || !tokens.get(at).startsWith("'")) return;
-        for (ClientType type : List.of(ClientType.INT2, ClientType.INT4, ClientType.INT8))
-            if (type.names.stream().anyMatch(name -> spells(at + 3, name))) {
-                var _ = new Argument(type.oid, textOf(tokens.get(at))).inQuestion();
-            }
-    }
-
-    /** DuckDB would round such a cast to three places. */
-    private boolean isBareNumeric(int at) {
-        if (!spells(at, "numeric") && !spells(at, "decimal")) return false;
-        int next = spells(at + 1, BLANK) ? at + 2 : at + 1;
-        return spells(at - 2, ":", ":") ? !spells(next, "(") : spells(at - 2, "as", BLANK) && spells(next, ")");
-    }
-
-    private String typeOfCast(int at) {
-        Matcher number = QUOTED_NUMBER.matcher(at < 3 ? "" : tokens.get(at - 3));
-        return number.matches() ? Argument.decimalFor(number.group(1)) : BARE_NUMERIC;
     }
 
     boolean spells(int at, String... words) {

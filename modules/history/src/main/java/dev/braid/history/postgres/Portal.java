@@ -64,8 +64,17 @@ final class Portal {
 
     /** @param most or 0 for all */
     void sendRows(Wire wire, int most) throws IOException {
-        if (sent == 0 && !answer.leftOutSites().isEmpty())
-            wire.warn("01000", "some of the windows left out " + String.join(", ", answer.leftOutSites()));
+        if (sent == 0) {
+            warn(wire, "some of the windows left out %s", answer.remarks().leftOutSites());
+            warn(
+                    wire,
+                    "some of the windows of %s were cut, and lack their further rows",
+                    answer.remarks().cut());
+            warn(
+                    wire,
+                    "some of the windows of %s were partial",
+                    answer.remarks().partial());
+        }
         int count = most > 0 ? Math.min(most, answer.rowCount() - sent) : answer.rowCount() - sent;
         for (int row = 0; row < count; row++, sent++)
             wire.send('D', out -> {
@@ -80,5 +89,9 @@ final class Portal {
             });
         if (sent < answer.rowCount()) wire.send('s');
         else wire.complete(tag.apply(count));
+    }
+
+    private static void warn(Wire wire, String remark, List<String> names) throws IOException {
+        if (!names.isEmpty()) wire.warn("01000", remark.replace("%s", String.join(", ", names)));
     }
 }

@@ -1,22 +1,22 @@
 package dev.braid.history.postgres;
 
+import dev.braid.frame.Net;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
+import dev.braid.history.values.Address;
+import dev.braid.history.values.Interval;
+import dev.braid.history.values.Texts;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Values in the protocol's two forms, text and binary. */
@@ -25,8 +25,8 @@ final class Values {
     private static final int MOST_DIGITS = 11;
     private static final BigInteger DIGIT = BigInteger.valueOf(10_000);
     private static final LocalDateTime EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
-    private static final Pattern INTERVAL = Pattern.compile(
-            "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?(?:(-)?(\\d+):(\\d+):([\\d.]+))?");
+    private static final long EPOCH_DAYS = EPOCH.toLocalDate().toEpochDay();
+    private static final long EPOCH_MICROS = EPOCH_DAYS * 86_400_000_000L;
 
     private Values() {}
 
@@ -53,8 +53,7 @@ final class Values {
     }
 
     static byte[] encode(ValueType type, String text, boolean binary) {
-        if (!binary)
-            return (type == ValueType.INTERVAL ? text.replace("month", "mon") : text).getBytes(StandardCharsets.UTF_8);
+        if (!binary) return text.getBytes(StandardCharsets.UTF_8);
         return switch (type) {
             case BOOL -> new byte[] {(byte) (text.equals("t") ? 1 : 0)};
             case INT2 -> ByteBuffer.allocate(2).putShort(Short.parseShort(text)).array();
@@ -66,13 +65,14 @@ final class Values {
             case TEXT -> text.getBytes(StandardCharsets.UTF_8);
             case DATE ->
                 ByteBuffer.allocate(4)
-                        .putInt((int) ChronoUnit.DAYS.between(EPOCH.toLocalDate(), LocalDate.parse(text)))
+                        .putInt(Math.toIntExact(Long.parseLong(Texts.read(type, text)) - EPOCH_DAYS))
                         .array();
             case TIMESTAMP, TIMESTAMPTZ ->
                 ByteBuffer.allocate(8)
-                        .putLong(ChronoUnit.MICROS.between(EPOCH, ValueType.timeOf(text)))
+                        .putLong(Long.parseLong(Texts.read(type, text)) - EPOCH_MICROS)
                         .array();
-            case INTERVAL -> interval(text);
+            case INTERVAL -> interval(Interval.read(text));
+            case INET, CIDR -> network(Address.read(text), type == ValueType.CIDR);
         };
     }
 
@@ -89,7 +89,8 @@ final class Values {
             case TEXT, VARCHAR -> Wire.utf8(in);
             case INET, CIDR -> network(in);
             case DATE -> EPOCH.toLocalDate().plusDays(in.getInt()).toString();
-            case TIMESTAMP, TIMESTAMPTZ -> ValueType.TIME.format(EPOCH.plus(in.getLong(), ChronoUnit.MICROS));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                Texts.write(ValueType.TIMESTAMP, Long.toString(Math.addExact(in.getLong(), EPOCH_MICROS)));
             case INTERVAL -> in.getLong() + " microseconds " + in.getInt() + " days " + in.getInt() + " months";
         };
     }
@@ -153,21 +154,24 @@ final class Values {
         return new BigDecimal(sign == 0 ? digits : digits.negate(), 4 * (count - weight - 1)).setScale(scale);
     }
 
-    private static byte[] interval(String text) {
-        Matcher parts = INTERVAL.matcher(text);
-        if (!parts.matches()) throw new Unanswered(Cause.UNSUPPORTED, "the interval " + text + " has no binary form");
-        long micros = (whole(parts, 5) * 60 + whole(parts, 6)) * 60_000_000
-                + new BigDecimal(Objects.requireNonNullElse(parts.group(7), "0"))
-                        .movePointRight(6)
-                        .longValue();
-        return ByteBuffer.allocate(16)
-                .putLong(parts.group(4) == null ? micros : -micros)
-                .putInt((int) whole(parts, 3))
-                .putInt((int) (12 * whole(parts, 1) + whole(parts, 2)))
-                .array();
+    private static byte[] network(Address address, boolean isPrefix) {
+        Net host = address.host();
+        int size = host.length() / Byte.SIZE;
+        byte[] head = {(byte) (host.isV6() ? 3 : 2), (byte) address.length(), (byte) (isPrefix ? 1 : 0), (byte) size};
+        return Arrays.copyOf(
+                ByteBuffer.allocate(20)
+                        .put(head)
+                        .putLong(host.high())
+                        .putLong(host.low())
+                        .array(),
+                head.length + size);
     }
 
-    private static long whole(Matcher parts, int group) {
-        return Long.parseLong(Objects.requireNonNullElse(parts.group(group), "0"));
+    private static byte[] interval(Interval interval) {
+        return ByteBuffer.allocate(16)
+                .putLong(interval.micros())
+                .putInt(interval.days())
+                .putInt(interval.months())
+                .array();
     }
 }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -136,15 +137,12 @@ public record PartMaker(
                         Cause.LACKS_A_SPAN,
                         "it lacks the rows that arrived " + gap.inWords() + ". To do without, add: ts >= '"
                                 + Instant.ofEpochSecond(gap.to()) + "'");
-            var rows = new Job.Relation(
-                    Job.Kind.RAW_ROWS,
+            var rows = Job.Relation.ofStream(
                     order.shelf().name(),
                     order.columns(),
                     snapshot.files().stream().map(Path::toString).toList(),
                     Span.ALWAYS.since(kept.from()),
-                    List.of(),
-                    Span.NEVER,
-                    null);
+                    Map.of());
             return run(
                     turn.engine,
                     new Job.Part(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import dev.braid.operators.TenantLayout;
 import dev.braid.results.ResultWindow;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
@@ -61,6 +64,8 @@ public final class SpoolWriter implements AutoCloseable {
         json.writeNumberField("missing_sources", window.missingSources());
         json.writeBooleanField("partial", window.partial());
         json.writeNumberField("more_rows", window.moreRows());
+        if (window.moreRows() > 0 && window.tenants() instanceof TenantLayout tenants)
+            writeOwnersLosses(tenants.moreRowsByOffset(), window.rowsJson());
         writeNames("left_out_sites", window.leftOutSites());
         json.writeFieldName("rows");
         if (hasDecimals) quoteFractions(window.rowsJson());
@@ -71,6 +76,18 @@ public final class SpoolWriter implements AutoCloseable {
     @Override
     public void close() throws IOException {
         json.close();
+    }
+
+    /** For each row, the {@code more_rows} that its tenant saw. One tenant must not learn of another's, or be refused for them. */
+    private void writeOwnersLosses(NavigableMap<Long, Long> losses, byte[] rows) throws IOException {
+        json.writeArrayFieldStart("owners_more_rows");
+        try (JsonParser in = JSON.createParser(rows)) {
+            for (in.nextToken(); in.nextToken() == JsonToken.START_OBJECT; in.skipChildren())
+                json.writeNumber(Objects.requireNonNull(
+                                losses.floorEntry(in.currentTokenLocation().getByteOffset()))
+                        .getValue());
+        }
+        json.writeEndArray();
     }
 
     private void writeNames(String field, List<String> names) throws IOException {

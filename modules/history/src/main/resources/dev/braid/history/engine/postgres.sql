@@ -55,7 +55,6 @@ CREATE TEMP MACRO set_config(setting, new_value, is_local) AS
     if(setting = 'jit' AND new_value = 'off', 'off', error('write SET in place of set_config'));
 CREATE TEMP MACRO current_database() AS 'braid';
 CREATE TEMP MACRO version() AS 'PostgreSQL 14.0 (Braid)';
-CREATE TEMP MACRO date_bin(stride, source, origin) AS time_bucket(stride::INTERVAL, source, origin);
 CREATE TEMP MACRO quote_ident(word) AS if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
 CREATE TEMP MACRO parse_ident(words) AS
     [if(word[1] = '"', replace(word[2:-2], '""', '"'), lower(word)) FOR word IN regexp_extract_all(words, '"(?:[^"]|"")*"|[^." ]+')];

@@ -8,6 +8,7 @@ import dev.braid.history.job.Split;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Span;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** As little as possible leaves the sites. That the answers stay right is tested with real rows elsewhere. */
@@ -25,26 +26,19 @@ class DividerTest {
         assertThat(partOf("SELECT source FROM s JOIN range(9) ON n = range WHERE n > 5")
                         .sql())
                 .startsWith("SELECT \"n\", \"source\" FROM")
-                .contains("n > 5");
+                .contains("n > CAST('5' AS BIGINT)");
     }
 
     private static Split.Part partOf(String sql) throws Exception {
-        var stream = new Job.Relation(
-                Job.Kind.RAW_ROWS,
-                "s",
-                RawColumns.shown(Schema.parse("ts TIMESTAMP, n BIGINT")),
-                List.of(),
-                Span.NEVER,
-                List.of(),
-                Span.NEVER,
-                null);
+        var stream = Job.Relation.ofStream(
+                "s", RawColumns.shown(Schema.parse("ts TIMESTAMP, n BIGINT")), List.of(), Span.NEVER, Map.of());
         var job = new Job.Divide(
                 new Job.Text(sql, 1_000_000),
                 "none/",
                 List.of(stream),
                 List.of(new Job.Place("s", "ams", "europe"), new Job.Place("s", "tyo", "asia")));
         try (var database = new Database(256 << 20, 1)) {
-            return new Divider(database, new Syntax(database, sql), job)
+            return new Divider(database, Translated.in(database, database, job.text(), job.relations()), job)
                     .split()
                     .parts()
                     .getFirst();

@@ -1,0 +1,22 @@
+package dev.braid.history.engine;
+
+import dev.braid.history.dialect.Dialect;
+import dev.braid.history.job.Job;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.TreeMap;
+
+/** A question in the engine's SQL, with a database that has all that it names. */
+record Translated(Dialect.Translation translation, Syntax syntax) {
+    static Translated in(Database database, Database parser, Job.Text text, List<Job.Relation> relations)
+            throws SQLException, IOException {
+        var columns = new TreeMap<String, List<Dialect.Column>>(String.CASE_INSENSITIVE_ORDER);
+        for (Job.Relation relation : relations)
+            columns.put(relation.name(), new View(database, relation).create(new AddedColumns(database, List.of())));
+        Dialect.Translation translation = Dialect.translate(text.sql(), columns, text.nowMillis());
+        var syntax = new Syntax(parser, translation.sql());
+        Macros.create(database, syntax.functions(), text.leftOut());
+        return new Translated(translation, syntax);
+    }
+}
