@@ -36,6 +36,7 @@ paths:
       parameters:
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
+        - {name: Braid-Mark, in: header, description: "The last mark that a receipt gave, or one for each trio, with commas.", schema: {type: string}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:
         required: true
@@ -678,6 +679,7 @@ components:
         saved: {type: integer}
         late_windows: {type: array, items: {type: integer, format: int64}}
         open_from: {type: integer, format: int64}
+        mark: {type: string, description: How far the trio has come. Echo it as Braid-Mark.}
         ingest: {type: array, items: {type: string}, description: "The source's own trio, if this node is not in it."}
         rejected: {type: array, items: {type: object, properties: {row: {type: integer}, error: {type: string}}}}
         note: {type: string, description: The request was saved before its stream gained a column.}

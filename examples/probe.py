@@ -227,6 +227,8 @@ class Probe:
                 self.refusals_in_a_row, self.saved_asked_at = 0, max(self.saved_asked_at, time.monotonic() - took)
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
                 self.saved_bytes = len(body)
+                if "mark" in reply:  # lets a site whose disks have gone back notice that
+                    self.headers = {**self.headers, "Braid-Mark": reply["mark"]}
                 self.hedge_budget = min(MOST_IN_FLIGHT, self.hedge_budget + HEDGES_PER_RECEIPT)
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
                 if reply.get("ingest") and now >= self.trio_check_at:

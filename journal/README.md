@@ -161,6 +161,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
+| [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number |
+| [disk-leads](disk-leads.md) | The suspected losses around disks, and what became of each |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |

@@ -41,6 +41,8 @@ The table trio gets no such mark, since that order would cost every row of every
 
 ## A mark that is heard late
 
+This was 0.6's way. [Gaps](high-water-marks.md) have replaced it, and ended the first and third cases under "What is left".
+
 A site that is cut off starts with no word from the placer. When the cut heals, it has sealed past the mark. So a member remembers how far the disks reached at its start, and must tell a mark from before that start from a later one. A wrong alarm would stop a sound site.
 
 | The mark is from before the start if | Outcome |

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
  * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
  * @param removed an operator has given up its site's rows, so questions do without them
- * @param lastWords what its members had last reported when it last stopped, or was cut off from the placer
+ * @param lastWords its highest marks at the last few times that it stopped, or was cut off from the placer
  * @param sharesLostBefore by {@link Table#shareKey}, for each table whose share no member had any more: the window at which it began again, empty
  */
 public record TrioInput(
@@ -32,7 +32,7 @@ public record TrioInput(
         boolean removed,
         List<LastWord> lastWords,
         SortedMap<String, Long> sharesLostBefore) {
-    /** How far a member had sealed in one of its lives. A later life that starts behind that has lost windows, whenever it hears of it. */
+    /** A high-water mark, and who gave it. A trio that started behind it has lost windows, whenever it hears of it. */
     public record LastWord(NodeId member, long life, long sealedBefore) {}
 
     public TrioInput {
@@ -73,12 +73,12 @@ public record TrioInput(
                 sharesLostBefore);
     }
 
-    public TrioInput stoppedAt(long window, List<LastWord> words) {
+    public TrioInput withLastWords(List<LastWord> words) {
         return new TrioInput(
                 trio,
                 firstWindow,
                 endWindow,
-                window,
+                sealedBefore,
                 heldFromWindow,
                 gainedAt,
                 founders,

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -56,6 +57,10 @@ final class IngestEndpoint {
     final String path;
     private final String headsUpPath;
     private final String columns;
+
+    /** The last that each trio has given. */
+    private final Map<String, String> marks = new ConcurrentHashMap<>();
+
     private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 
     IngestEndpoint(Nodes nodes, SiteName site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
@@ -158,14 +163,21 @@ final class IngestEndpoint {
     }
 
     private WebSocketClient openWebSocket(URI node) throws IOException {
-        return nodes.openWebSocket(node, site.addressOf(path), Map.of("Braid-Columns", columns));
+        return nodes.openWebSocket(node, site.addressOf(path), headers());
+    }
+
+    /** With the marks, a trio whose disks have gone back learns that it has lost batches. */
+    private Map<String, String> headers() {
+        return marks.isEmpty()
+                ? Map.of("Braid-Columns", columns)
+                : Map.of("Braid-Columns", columns, "Braid-Mark", String.join(",", marks.values()));
     }
 
     private Outcome request(SendSchedule.Offer<URI, ?> offer, byte[] body, List<URI> others, BooleanSupplier mayLeave) {
         try {
             HttpURLConnection connection = site.open(offer.node(), path);
             connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
-            connection.setRequestProperty("Braid-Columns", columns);
+            headers().forEach(connection::setRequestProperty);
             // With one address there is no second node to promise.
             if (nodes.count() > 1)
                 connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(offer.failoverMillis()));
@@ -262,8 +274,10 @@ final class IngestEndpoint {
                 .getBytes(StandardCharsets.UTF_8);
     }
 
-    private static Outcome saved(JsonNode reply) throws IOException {
+    private Outcome saved(JsonNode reply) throws IOException {
         if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
+        String mark = reply.path("mark").asText();
+        if (mark.contains(":")) marks.put(mark.substring(0, mark.indexOf(':')), mark);
         var receipt = new Receipt(
                 reply.path("saved").asInt(),
                 reply.path("late_windows").valueStream().map(JsonNode::asLong).toList(),

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 /** Lets in the batches and heads-ups that one loop reads. */
 final class BatchEndpoint {
     private final Doorkeeper doorkeeper;
+    private final MarkEchoes marks;
     private final BatchIntake intake;
     private final HeadsUpIntake headsUps;
     private final BiConsumer<Exchange, HttpError> unknownNames;
@@ -19,7 +20,8 @@ final class BatchEndpoint {
     BatchEndpoint(NodeView node, Inlet inlet, LargeParses largeParses, Doorkeeper doorkeeper, Metrics metrics) {
         this.doorkeeper = doorkeeper;
         unknownNames = new UnknownNames(node)::refuse;
-        intake = new BatchIntake(node, inlet, largeParses, metrics);
+        marks = new MarkEchoes(node.loop(), inlet, doorkeeper::tokens);
+        intake = new BatchIntake(node, inlet, marks, largeParses, metrics);
         headsUps = new HeadsUpIntake(node, inlet);
     }
 
@@ -36,6 +38,7 @@ final class BatchEndpoint {
 
     private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
         exchange.onNotFound(unknownNames);
+        marks.hear(headers.marks());
         if (exchange.request().isHeadsUp) headsUps.serve(exchange, pass, headers);
         else intake.serve(exchange, pass, headers);
     }

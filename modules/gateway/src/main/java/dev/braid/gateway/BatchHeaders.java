@@ -18,6 +18,7 @@ record BatchHeaders(
         boolean binary,
         @Nullable String columns,
         int failoverMillis,
+        @Nullable String marks,
         @Nullable String idempotencyKey,
         boolean listsNodes) {
     static final String BINARY_TYPE = "application/vnd.braid.batch";
@@ -32,6 +33,7 @@ record BatchHeaders(
                 isBinary(request),
                 request.header("braid-columns"),
                 failoverMillis(request.header("braid-failover-ms")),
+                request.header("braid-mark"),
                 request.header("idempotency-key"),
                 request.header("braid-nodes") != null);
     }

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.cluster.Shard;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
@@ -10,6 +11,7 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.inlet.Inlet;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
@@ -41,6 +43,7 @@ final class BatchIntake {
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final NodeView backend;
     private final Inlet inlet;
+    private final MarkEchoes marks;
     private final Loop loop;
     private final BatchDecoder decoder;
     private final BatchQueue queue;
@@ -50,7 +53,8 @@ final class BatchIntake {
     private final Metrics.Counter repeatedBodies;
     private final LargeParses largeParses;
 
-    BatchIntake(NodeView backend, Inlet inlet, LargeParses largeParses, Metrics metrics) {
+    BatchIntake(NodeView backend, Inlet inlet, MarkEchoes marks, LargeParses largeParses, Metrics metrics) {
+        this.marks = marks;
         this.largeParses = largeParses;
         this.backend = backend;
         this.inlet = inlet;
@@ -280,13 +284,14 @@ final class BatchIntake {
                 IngestTarget target = IngestTarget.find(backend, pass, stream, named);
                 List<String> ownTrio = target.otherTrioOf(
                         backend.catalog().topology(), backend.self(), parsed.batch(), named != null, exchange.secure());
+                String trio = Shard.trioOf(Ingest.shardOf(target.buckets(), parsed.batch()));
                 exchange.header("braid-batch-format", "3");
                 saveParts(
                         target,
                         parsed,
                         headers.failoverMillis(),
                         isBacklog,
-                        answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
+                        answerer(exchange, parsed, bodyBytes, trio, ownTrio, startNanos));
             } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
@@ -329,20 +334,27 @@ final class BatchIntake {
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
-            Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
+            Exchange exchange, ParsedBatch parsed, int bodyBytes, String trio, List<String> ownTrio, long startNanos) {
         Runnable letGo = largeParses.hold(parsed, bodyBytes);
         return outcome -> {
             letGo.run();
-            answer(exchange, parsed, ownTrio, outcome, startNanos);
+            answer(exchange, parsed, trio, ownTrio, outcome, startNanos);
         };
     }
 
     private void answer(
-            Exchange exchange, ParsedBatch parsed, List<String> ownTrio, SaveOutcome outcome, long startNanos) {
+            Exchange exchange,
+            ParsedBatch parsed,
+            String trio,
+            List<String> ownTrio,
+            SaveOutcome outcome,
+            long startNanos) {
         switch (outcome) {
             case SaveOutcome.Saved saved -> {
                 exchange.reply(
-                        200, Json.CONTENT_TYPE, ReceiptJson.of(parsed.rowCount(), parsed.rejected(), saved, ownTrio));
+                        200,
+                        Json.CONTENT_TYPE,
+                        ReceiptJson.of(parsed.rowCount(), parsed.rejected(), saved, marks.markOf(trio), ownTrio));
                 receiptTiming.record(loop.nanos() - startNanos);
                 savedRows.add(parsed.rowCount());
                 rejectedRows.add(parsed.rejected().size());

@@ -55,6 +55,10 @@ final class Doorkeeper {
         verified.clear();
     }
 
+    Tokens tokens() {
+        return tokens;
+    }
+
     /** A token that stands in for one that has just been let in. */
     Pass derive(Pass shown, Token token) {
         return new Pass(token, tokens.signLike(shown.text(), token));

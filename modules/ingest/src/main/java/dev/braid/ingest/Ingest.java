@@ -67,6 +67,9 @@ public interface Ingest extends IngestCondition {
     /** Passes a heads-up to every member of its source's trio. */
     default void headsUp(String site, HeadsUp headsUp) {}
 
+    /** A sender has shown a {@linkplain #marks mark} that one of the cluster's nodes gave it. */
+    default void echoed(String trio, long mark) {}
+
     /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
     default void whenTaken(Runnable task) {
         task.run();

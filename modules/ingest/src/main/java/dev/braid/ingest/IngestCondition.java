@@ -1,9 +1,17 @@
 package dev.braid.ingest;
 
+import java.util.Collections;
+import java.util.SortedMap;
+
 /** What the order and the handling of request bodies depend on. */
 public interface IngestCondition {
     /** For other threads. */
-    record Copy(boolean isBeingHedged, boolean isStartingTogether, boolean hasJustWoken, long oldestOpenWindow)
+    record Copy(
+            boolean isBeingHedged,
+            boolean isStartingTogether,
+            boolean hasJustWoken,
+            long oldestOpenWindow,
+            SortedMap<String, Long> marks)
             implements IngestCondition {}
 
     /** Whether so many requests are hedges that even small bodies are worth {@linkplain Ingest#findParsed looking up}. */
@@ -26,7 +34,16 @@ public interface IngestCondition {
         return 0;
     }
 
+    /** For each of this node's trios, a window before which it has sealed, or 0. A witness of that can show a later loss. */
+    default SortedMap<String, Long> marks() {
+        return Collections.emptySortedMap();
+    }
+
+    default long markOf(String trio) {
+        return marks().getOrDefault(trio, 0L);
+    }
+
     default IngestCondition copyCondition() {
-        return new Copy(isBeingHedged(), isStartingTogether(), hasJustWoken(), oldestOpenWindow());
+        return new Copy(isBeingHedged(), isStartingTogether(), hasJustWoken(), oldestOpenWindow(), marks());
     }
 }

@@ -6,6 +6,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.closing.ReceiptTime;
+import dev.braid.ingest.recovery.HighWater;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Seat {
     private final NodeId self;
     private final ShardLoops loops;
     private final Offer.Carrier carrier;
+    private final Consumer<Consumer<Boolean>> catalogCheck;
     private final List<LocalShard> shards = new ArrayList<>();
     /** All but the first. */
     private final List<LocalShard> further = new ArrayList<>();
@@ -34,10 +36,19 @@ final class Seat {
     private Trio trio;
     private Buckets buckets;
     private boolean hasLostHistory;
+    private long mark;
 
-    Seat(ShardLoops loops, Offer.Carrier carrier, Trio trio, Catalog catalog, long firstWindow, boolean isFounder) {
+    Seat(
+            ShardLoops loops,
+            Offer.Carrier carrier,
+            Consumer<Consumer<Boolean>> catalogCheck,
+            Trio trio,
+            Catalog catalog,
+            long firstWindow,
+            boolean isFounder) {
         this.loops = loops;
         this.carrier = carrier;
+        this.catalogCheck = catalogCheck;
         this.trio = trio;
         self = loops.numbered(Shard.FIRST).self;
         buckets = catalog.topology().site(trio.site()).buckets();
@@ -173,7 +184,35 @@ final class Seat {
         return oldest;
     }
 
+    /** The trio's high-water mark, or 0. It stands still while that would lie in some shard's gap. See {@link HighWater}. */
+    long mark() {
+        if (trio.keepsTables() || !first.recovery.isReady()) return mark;
+        long sealedBefore = first.refill.highWater.vouchedBefore(), quietUntil = first.refill.highWater.quietUntil();
+        for (int i = 0; i < further.size(); i++) {
+            HighWater.Level level = further.get(i).state().highWater();
+            sealedBefore = Math.min(
+                    sealedBefore, Math.max(level.sealedBefore(), further.get(i).rowsFromWindow()));
+            quietUntil = Math.max(quietUntil, level.quietUntil());
+        }
+        if (sealedBefore > quietUntil) mark = Math.max(mark, sealedBefore);
+        return mark;
+    }
+
+    /** After a cold start, the catalog is asked to bear witness first. */
     void export(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        long unwitnessedUntil = usedShards().stream()
+                .mapToLong(shard -> shard.state().highWater().unwitnessedUntil())
+                .reduce(0, Math::max);
+        if (unwitnessedUntil == 0) exportShards(stream, from, last, withArrivals, reply);
+        else
+            catalogCheck.accept(isNewest -> {
+                if (isNewest) tell(member -> member.recovery.confirmedByCatalog(unwitnessedUntil));
+                exportShards(stream, from, last, withArrivals, reply);
+            });
+    }
+
+    private void exportShards(
+            String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
         for (LocalShard shard : usedShards())
             if (shard.number == Shard.FIRST || shard.rowsFromWindow() <= last)

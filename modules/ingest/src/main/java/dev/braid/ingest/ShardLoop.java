@@ -38,7 +38,6 @@ final class ShardLoop {
     /** What all of a node's loops share. */
     record Common(
             NodeId self,
-            long life,
             long machine,
             Hearing hearing,
             LogBudget budget,

@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.recovery.HighWater;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ record ShardState(
         boolean isRefusing,
         boolean isBeingHedged,
         boolean isFilled,
-        @Nullable NodeId lostMate) {
+        @Nullable NodeId lostMate,
+        HighWater.Level highWater) {
     /** Of one that is still opening its log. */
     static final ShardState UNHEARD = new ShardState(
             List.of(),
@@ -35,5 +37,6 @@ record ShardState(
             false,
             false,
             false,
-            null);
+            null,
+            HighWater.Level.NONE);
 }

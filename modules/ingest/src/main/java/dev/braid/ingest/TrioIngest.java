@@ -84,6 +84,7 @@ public final class TrioIngest implements Ingest {
     private @Nullable Catalog catalog;
     private @Nullable SeatlessWitness seatless;
     private boolean isChecking;
+    private Consumer<Consumer<Boolean>> catalogCheck = reply -> reply.accept(true);
 
     /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
     public TrioIngest(Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes) {
@@ -95,13 +96,7 @@ public final class TrioIngest implements Ingest {
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
         var common = new ShardLoop.Common(
-                self,
-                life,
-                platform.host().hardware().machine(),
-                hearing,
-                budget,
-                new AtomicLong(),
-                new AtomicBoolean());
+                self, platform.host().hardware().machine(), hearing, budget, new AtomicLong(), new AtomicBoolean());
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -124,9 +119,31 @@ public final class TrioIngest implements Ingest {
         boolean doubts = !isCurrent.getAsBoolean();
         ownLoop.common.doubtsCatalog().set(doubts);
         if (doubts) loop.schedule(CATALOG_CHECK_NANOS, () -> doubtCatalogUntil(isCurrent));
-        else
-            tellAll(member -> {
-                member.recovery.doubtCatalog(false);
+        else tellAll(TrioMember::wake);
+    }
+
+    /** Call before the first catalog. The check replies whether this node has the cluster's newest catalog, and with it the placer's marks */
+    public void confirmCatalogBy(Consumer<Consumer<Boolean>> check) {
+        catalogCheck = check;
+    }
+
+    @Override
+    public long markOf(String trio) {
+        return seats.get(trio) instanceof Seat seat ? seat.mark() : 0;
+    }
+
+    @Override
+    public SortedMap<String, Long> marks() {
+        var marks = new TreeMap<String, Long>();
+        seats.forEach((trio, seat) -> marks.put(trio, seat.mark()));
+        return marks;
+    }
+
+    @Override
+    public void echoed(String trio, long mark) {
+        if (seats.get(trio) instanceof Seat seat)
+            seat.tell(member -> {
+                member.recovery.hearSender(mark);
                 member.wake();
             });
     }
@@ -193,7 +210,9 @@ public final class TrioIngest implements Ingest {
         boolean isFounder = feed.founders().contains(life) && !seenOpen.contains(trio.name());
         seats.put(
                 trio.name(),
-                held != null ? held : new Seat(loops, this::carry, trio, next, feed.firstWindow(), isFounder));
+                held != null
+                        ? held
+                        : new Seat(loops, this::carry, catalogCheck, trio, next, feed.firstWindow(), isFounder));
     }
 
     private void leave(Trio trio, Seat seat, Catalog next) {

@@ -41,6 +41,7 @@ import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.recovery.Fencing;
 import dev.braid.ingest.recovery.Greeting;
+import dev.braid.ingest.recovery.HighWater;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.recovery.Recopying;
 import dev.braid.ingest.recovery.Recovery;
@@ -89,6 +90,8 @@ final class TrioMember implements TrioPeer.Handler {
     private static final long OVERDUE_MILLIS = 60;
 
     private static final String LOST = "this trio has lost disks, and with them perhaps batches that it had saved";
+    private static final String UNWITNESSED =
+            "most of this trio has started again, and neither the catalog nor a sender has yet confirmed that its disks are current";
     private static final String LEFT = "this node has left the trio";
 
     private static final long HELD_UP_NANOS = 20_000_000;
@@ -119,7 +122,6 @@ final class TrioMember implements TrioPeer.Handler {
 
     private final Loop loop;
     private final NodeId self;
-    private final long life;
     private final String name;
     private final Heap.Room indexRoom;
     private final Hearing hearing;
@@ -169,7 +171,6 @@ final class TrioMember implements TrioPeer.Handler {
         Platform platform = on.platform;
         Calls calls = on.calls;
         self = on.self;
-        life = on.common.life();
         messenger = on.messenger;
         readThrough = on.readThrough;
         hearing = on.hearing;
@@ -201,8 +202,18 @@ final class TrioMember implements TrioPeer.Handler {
         fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
         recopying = new Recopying(loop, pulse, peers, store.log(), ledger, reconciler, history, refill);
         recovery = new Recovery(
-                loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill, recopying);
-        recovery.doubtCatalog(on.common.doubtsCatalog().get());
+                loop,
+                peers,
+                store,
+                ledger,
+                roster,
+                agreement,
+                reconciler,
+                history,
+                fencing,
+                refill,
+                recopying,
+                on.common.doubtsCatalog()::get);
         forwarders = new Forwarders(others, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
@@ -301,12 +312,13 @@ final class TrioMember implements TrioPeer.Handler {
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
         agreement.configure(trio.members());
-        recovery.configure(
+        recovery.configure(new Recovery.Brief(
                 trio.members(),
                 self.equals(trio.heir()),
                 knownSealedBefore(),
-                sealedInAnEarlierLifeBefore(),
-                moves.buckets().newestPlan());
+                placersMarks(),
+                marksCountFrom(),
+                moves.buckets().newestPlan()));
         if (trio.members().equals(earlier.members())) return;
         for (TrioPeer peer : peers)
             if (!trio.members().contains(peer.id()) || !peer.status().ready() || !recovery.isReady()) peer.reset();
@@ -330,18 +342,18 @@ final class TrioMember implements TrioPeer.Handler {
         return ofTrio <= shard.usedFromWindow() ? shard.firstWindow() + 1 : ofTrio;
     }
 
-    /** How far the catalog knows this shard to have sealed before this process began, or 0. */
-    private long sealedInAnEarlierLifeBefore() {
-        long ofTrio = catalog.inputs().stream()
+    private List<Long> placersMarks() {
+        return catalog.inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
                 .flatMap(feed -> feed.lastWords().stream())
-                .filter(word -> word.member().equals(self) && word.life() != life)
-                .mapToLong(TrioInput.LastWord::sealedBefore)
-                .max()
-                .orElse(0);
-        boolean hadNoPart = asAddedShard() instanceof Shard shard
-                && (shard.usedFromWindow() == Shard.UNUSED || ofTrio <= shard.usedFromWindow());
-        return hadNoPart ? 0 : ofTrio;
+                .map(TrioInput.LastWord::sealedBefore)
+                .toList();
+    }
+
+    /** The table trio has no marks, since it could go on from a loss only by giving up every row. */
+    private long marksCountFrom() {
+        if (trio.keepsTables()) return Long.MAX_VALUE;
+        return asAddedShard() instanceof Shard shard ? shard.usedFromWindow() : 0;
     }
 
     private @Nullable Shard asAddedShard() {
@@ -450,6 +462,7 @@ final class TrioMember implements TrioPeer.Handler {
                 reply.accept(
                         new ExportOutcome.NotYet(
                                 "two disks were lost together, and perhaps batches of this range; see ingest-history-in-doubt"));
+            else if (recovery.awaitsWitness(first)) reply.accept(new ExportOutcome.NotYet(UNWITNESSED));
             else reply.accept(outcome);
         });
     }
@@ -545,7 +558,8 @@ final class TrioMember implements TrioPeer.Handler {
                 admission.isRefusing(),
                 intake.isBeingHedged(),
                 refill.isFilled(),
-                recovery.isReady() && isWhole() ? fencing.lostMate() : null);
+                recovery.isReady() && isWhole() ? fencing.lostMate() : null,
+                recovery.isReady() ? refill.highWater.level() : HighWater.Level.NONE);
     }
 
     List<Warning> warnings() {
@@ -633,6 +647,7 @@ final class TrioMember implements TrioPeer.Handler {
                 if (refill.receive(peer, in)) history.due(peer);
             }
             case PROVENANCE -> refill.provenance.receive(peer, in);
+            case HIGH_WATER -> refill.highWater.receive(peer, in);
             case RECOPY -> recopying.receiveRequest(peer);
             case RECOPIED -> recopying.receiveAnswer(peer);
             case DISPUTE -> disputes.receive(peer, in);

@@ -76,6 +76,7 @@ public record NodeCore(
             }
         });
         ingest.doubtCatalogUntil(control::isCurrent);
+        ingest.confirmCatalogBy(control::confirmCatalog);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());

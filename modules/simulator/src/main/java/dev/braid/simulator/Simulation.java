@@ -18,6 +18,7 @@ import dev.braid.simulator.check.WaitCheck;
 import dev.braid.simulator.client.Churn;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.MarkCollector;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.client.Traffic;
 import dev.braid.simulator.cluster.CatalogCensus;
@@ -185,6 +186,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                         && after.queries().stream().noneMatch(query -> query.id() == id)));
         var arrivals = new ArrivalWatch(cluster, sources);
         arrivals.start();
+        if (settings.storms() > 0 && !cluster.isLarge()) new MarkCollector(cluster).start();
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 

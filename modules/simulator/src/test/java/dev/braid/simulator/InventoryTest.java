@@ -83,6 +83,13 @@ class InventoryTest extends TableScenario {
         assertThat(line("s0-4").toString()).contains("only one machine", "\"handing_over\":false");
         assertThat(mayStop("s0-4")).isFalse();
         assertThat(answer("DELETE nodes/s0-4", "")).contains("only one machine");
+        cluster.running(new NodeId("s0-4")).member().control().reportHistory(List::of, _ -> false, () -> null);
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(line("s0-4").toString())
+                .as("while it doesn't know what it has")
+                .contains("only one machine");
+        assertThat(answer("DELETE nodes/s0-4", "")).contains("raw rows");
+        reportHistory("s0-4");
         lack("s0-2", Gaps.NONE);
         assertThat(send("DELETE nodes/s0-4", "")).isEqualTo(200);
     }

@@ -6,7 +6,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SealedLog;
 import dev.braid.platform.Warning;
-import dev.braid.testing.ExpectedToFail;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A trio loses windows that a console has had, and only the rest of the cluster can tell. */
@@ -75,15 +76,85 @@ class LostSealsTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "Only a process knows where its disks stood when it began",
-            with = "could not find .*ingest-history-lost")
     void soAreThoseOfOneThatStartsTwiceWhileItIsCutOff() {
         startOnSnapshotsWhileCutOff(2);
         members.forEach(Machine::kill);
         warningsAfterAStart();
         heal.run();
         assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+    }
+
+    @Test
+    void untilAWitnessIsHeardSuchASiteAnswersForNoEarlierWindow() {
+        long lost = startOnSnapshotsWhileCutOff(3);
+        for (NodeId member : ids) assertThat(export(member, lost)).isInstanceOf(ExportOutcome.NotYet.class);
+    }
+
+    @Test
+    void aSenderConfirmsTheDisksOfASiteThatIsCutOff() {
+        long saved = Windows.of(world.millis()) - 2, mark = mark();
+        members.forEach(Machine::losePower);
+        world.runFor(Duration.ofSeconds(10));
+        cutOff();
+        warningsAfterAStart();
+        echo(mark);
+        for (NodeId member : ids) assertThat(export(member, saved)).isInstanceOf(ExportOutcome.Pages.class);
+    }
+
+    /** The placer goes back too, as in a cluster of one site. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 20", "false, 0", "false, 20"})
+    void aSenderTellsSnapshotsOfAWholeClusterFromAPowerCut(boolean goesBack, int secondsUntilItSends) {
+        var snapshots =
+                world.machines().stream().map(machine -> machine.disk().copy()).toList();
+        world.runFor(Duration.ofSeconds(3));
+        long mark = mark();
+        world.machines().forEach(Machine::losePower);
+        for (int i = 0; goesBack && i < snapshots.size(); i++)
+            world.machines().get(i).disk().restore(snapshots.get(i));
+        sources.forEach(SimulatedSource::stop);
+        world.runFor(Duration.ofSeconds(5));
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(secondsUntilItSends));
+        echo(mark);
+
+        assertThat(warningsAfterAStart().contains("ingest-history-lost")).isEqualTo(goesBack);
+        for (NodeId member : ids)
+            assertThat(export(member, mark - 1))
+                    .isInstanceOf(goesBack ? ExportOutcome.NotYet.class : ExportOutcome.Pages.class);
+    }
+
+    @Test
+    void aThirdMemberThatWasOnlyCutOffStopsToo() {
+        Predicate<Machine> third = members.getLast()::equals;
+        Runnable rejoin = world.network().cut(third, third.negate());
+        world.runFor(Duration.ofSeconds(1));
+        var snapshots = members.stream().map(member -> member.disk().copy()).toList();
+        world.runFor(Duration.ofSeconds(3));
+        long mark = mark();
+        cutOff();
+        for (int i = 0; i < 2; i++) {
+            members.get(i).losePower();
+            members.get(i).disk().restore(snapshots.get(i));
+        }
+        rejoin.run();
+        warningsAfterAStart();
+        assertThat(export(ids.getLast(), mark - 1)).isInstanceOf(ExportOutcome.NotYet.class);
+        echo(mark);
+        assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+        assertThat(cluster.running(ids.getLast()).member().ingest().ready()).isFalse();
+    }
+
+    private long mark() {
+        long mark = cluster.running(ids.getFirst()).member().ingest().markOf("s2");
+        assertThat(mark).isGreaterThan(Windows.of(world.millis()) - 3);
+        return mark;
+    }
+
+    private void echo(long mark) {
+        members.getFirst()
+                .run(() -> cluster.running(ids.getFirst()).member().ingest().echoed("s2", mark));
+        world.runFor(Duration.ofSeconds(1));
     }
 
     /** The second cut has the placer mark windows that the site has sealed since its start. */

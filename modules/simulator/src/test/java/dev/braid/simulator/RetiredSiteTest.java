@@ -49,6 +49,15 @@ class RetiredSiteTest extends TableScenario {
         world.runFor(Duration.ofSeconds(10));
         assertThat(ask("POST nodes/s0-1/replace", "{\"with\": \"s0-4\"}").status())
                 .isEqualTo(409);
+        var disk = cluster.machine(new NodeId("s0-2")).disk();
+        long stuckNanos = Duration.ofSeconds(25).toNanos();
+        disk.syncNanos += stuckNanos;
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(ask("POST nodes/s0-1/replace?force=true", "{\"with\": \"s0-4\"}")
+                        .status())
+                .isEqualTo(409);
+        disk.syncNanos -= stuckNanos;
+        world.runFor(Duration.ofSeconds(30));
         Requests.ok(cluster, ASKED, "POST nodes/s0-1/replace?force=true", "{\"with\": \"s0-4\"}");
         keysAfter(10);
         assertThat(cluster.running(new NodeId("s0-4")).member().ready()).isTrue();

@@ -138,8 +138,7 @@ final class Inventory {
         if (hasLastFiles(holders, trio.members(), shelf)) return "no other member of " + trio.name();
         if (!givesUpDisks) return null;
         List<NodeId> former = holders.stream()
-                .filter(node -> !trio.members().contains(node)
-                        && gapsIn(view.report(node)).isPresent())
+                .filter(node -> !trio.members().contains(node) && view.report(node) != null)
                 .toList();
         boolean spansMachines = view.machinesOf(trio.members()) > 1;
         Predicate<List<NodeId>> areTwoCopies =

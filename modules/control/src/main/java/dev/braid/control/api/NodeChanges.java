@@ -97,7 +97,10 @@ final class NodeChanges {
                 if (node.equals(heir) && state.triosOf(old).stream().anyMatch(trio -> report.holdsASeatIn(trio.name())))
                     throw new Refusal(409, heir + " is still giving up its earlier seat in that trio; try again");
             }
-            if (!call.isForced())
+            // The force that a retired site's seat needs is no leave to risk a running node's other trios.
+            boolean lendsToASuspendedSite = state.triosOf(old).stream()
+                    .anyMatch(trio -> state.suspendedSites().contains(trio.site()));
+            if (!call.isForced() || (lendsToASuspendedSite && context.view().isUp(old)))
                 checkOthersHaveAll(old, guarded, state.catalog().version(), answered);
             context.change(
                     call,

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
  * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
  * @param keptFrom the oldest window that it has of each trio whose log it has merged
+ * @param marks see {@link Ingest#marks}
  * @param settledTrios those that are settled, if not all are
  * @param release the version of Braid that it runs
  * @param buckets for those of its trios that have something to say of theirs
@@ -61,6 +62,7 @@ public record NodeReport(
         int roomForSiteStages,
         List<NodeId> notStoring,
         SortedMap<String, Long> keptFrom,
+        SortedMap<String, Long> marks,
         List<String> settledTrios,
         String release,
         SortedMap<String, BucketNews> buckets,

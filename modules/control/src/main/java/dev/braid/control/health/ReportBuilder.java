@@ -202,6 +202,7 @@ public final class ReportBuilder {
                 replicas.roomForSiteStages(),
                 notStoring,
                 keptFrom,
+                ingest.marks(),
                 settled ? List.of() : settledTrios,
                 Release.VERSION,
                 buckets,

@@ -63,6 +63,7 @@ final class ReportCodec {
         out.list(
                 report.keptFrom().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
+        out.list(report.marks().entrySet(), (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.settledTrios(), WireWriter::text);
         out.text(report.release());
         out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
@@ -114,6 +115,7 @@ final class ReportCodec {
         int room = Fields.readInt(in);
         List<NodeId> notStoring = in.list(Fields::readNode);
         SortedMap<String, Long> keptFrom = readMap(in, WireReader::text, WireReader::varint);
+        SortedMap<String, Long> marks = readMap(in, WireReader::text, WireReader::varint);
         List<String> settledTrios = in.list(WireReader::text);
         String release = in.text();
         SortedMap<String, NodeReport.BucketNews> buckets = readMap(in, WireReader::text, ReportCodec::readBuckets);
@@ -140,6 +142,7 @@ final class ReportCodec {
                 room,
                 notStoring,
                 keptFrom,
+                marks,
                 settledTrios,
                 release,
                 buckets,

@@ -25,19 +25,26 @@ final class SealMarks {
     /** Longer than a restart takes. */
     private static final long AWAY_WINDOWS = 10;
 
+    /** A site that is cut off again may not have heard the one before. */
+    private static final int KEPT_WORDS = 3;
+
     private final ClusterView view;
 
     /** How far each trio was when it last ran. Its members' reports forget that as they restart. */
     private final Map<String, Long> lastReported = new HashMap<>();
 
-    private final Map<String, List<TrioInput.LastWord>> lastWords = new HashMap<>();
+    /** The highest mark that each trio has given. */
+    private final Map<String, TrioInput.LastWord> lastWords = new HashMap<>();
 
     SealMarks(ClusterView view) {
         this.view = view;
     }
 
     void advance(ClusterState state, Draft draft) {
-        draft.inputs.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio())));
+        draft.inputs.replaceAll(feed -> {
+            Trio trio = draft.topology.trio(feed.trio());
+            return witnessed(advanced(feed, trio), trio);
+        });
     }
 
     private TrioInput advanced(TrioInput feed, Trio trio) {
@@ -46,11 +53,8 @@ final class SealMarks {
                 .sorted()
                 .toArray();
         long sealedAtTwo = sealed[1], reported = lastReported.getOrDefault(trio.name(), 0L);
-        if (sealedAtTwo > 0) {
-            lastReported.put(trio.name(), Math.max(reported, sealed[2]));
-            noteWords(trio);
-        } else if (mayStopAt(reported, feed, trio))
-            return feed.stoppedAt(reported, lastWords.getOrDefault(trio.name(), List.of()));
+        if (sealedAtTwo > 0) lastReported.put(trio.name(), Math.max(reported, sealed[2]));
+        else if (mayStopAt(reported, feed, trio)) return feed.withSealedBefore(reported);
         if (sealedAtTwo <= feed.firstWindow()) return feed;
         long missed = 0;
         for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo));
@@ -64,12 +68,24 @@ final class SealMarks {
         return !trio.keepsTables() && reported > feed.firstWindow() && reported >= feed.sealedBefore();
     }
 
-    private void noteWords(Trio trio) {
-        var words = new ArrayList<TrioInput.LastWord>();
-        for (NodeId member : trio.members())
-            if (view.report(member) instanceof NodeReport report && sealedBefore(report, trio) > 0)
-                words.add(new TrioInput.LastWord(member, report.seating().life(), sealedBefore(report, trio)));
-        lastWords.put(trio.name(), List.copyOf(words));
+    /** Echoes a trio's highest mark once fewer than two members give one, as after any cold start. */
+    private TrioInput witnessed(TrioInput feed, Trio trio) {
+        int marking = 0;
+        for (NodeId member : trio.members()) {
+            if (!(view.report(member) instanceof NodeReport report)) continue;
+            long mark = report.marks().getOrDefault(trio.name(), 0L);
+            if (mark == 0) continue;
+            marking++;
+            var word = new TrioInput.LastWord(member, report.seating().life(), mark);
+            lastWords.merge(trio.name(), word, (known, _) -> known.sealedBefore() < mark ? word : known);
+        }
+        if (marking >= 2
+                || !(lastWords.get(trio.name()) instanceof TrioInput.LastWord last)
+                || last.sealedBefore() <= feed.firstWindow()
+                || feed.lastWords().stream().anyMatch(word -> word.sealedBefore() >= last.sealedBefore())) return feed;
+        var words = new ArrayList<>(feed.lastWords());
+        words.add(last);
+        return feed.withLastWords(List.copyOf(words.subList(Math.max(0, words.size() - KEPT_WORDS), words.size())));
     }
 
     private long missedWindows(NodeId member, Trio trio, long sealedBefore) {

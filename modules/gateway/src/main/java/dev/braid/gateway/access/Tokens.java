@@ -15,15 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** Signs and verifies bearer tokens, offline, under keys derived from the cluster's secrets. Immutable. */
 public final class Tokens {
 
-    private static final int SIGNATURE_BYTES = 32;
+    private static final int SIGNATURE_BYTES = 32, PROOF_BYTES = 12;
 
     /** Release 0.4 would overlook a token's streams and tenant, so those that have any are signed with keys that it doesn't know. */
     private static final List<String> PURPOSES = List.of("braid bearer token 1", "braid bearer token 2");
 
     private final List<byte[]> keys;
+    private final List<byte[]> proofKeys;
 
     /** The first secret signs, and any of them verifies. */
     public Tokens(List<byte[]> secrets) {
+        proofKeys = secrets.stream()
+                .map(secret -> Hmac.sha256(secret, "braid proof 1".getBytes(StandardCharsets.US_ASCII)))
+                .toList();
         keys = secrets.stream()
                 .flatMap(secret -> PURPOSES.stream()
                         .map(purpose -> Hmac.sha256(secret, purpose.getBytes(StandardCharsets.US_ASCII))))
@@ -73,6 +77,22 @@ public final class Tokens {
                 in.bool());
         if (in.remaining() == 0) return token;
         return token.limitedTo(in.list(WireReader::text), in.remaining() == 0 ? null : in.text());
+    }
+
+    /** A short signature of a text that a client is to hand back. */
+    public String proofOf(String claim) {
+        return proofOf(claim, proofKeys.getFirst());
+    }
+
+    public boolean isProven(String claim, String proof) {
+        byte[] shown = proof.getBytes(StandardCharsets.UTF_8);
+        return proofKeys.stream()
+                .anyMatch(key -> MessageDigest.isEqual(proofOf(claim, key).getBytes(StandardCharsets.UTF_8), shown));
+    }
+
+    private static String proofOf(String claim, byte[] key) {
+        byte[] signature = Hmac.sha256(key, claim.getBytes(StandardCharsets.UTF_8));
+        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(signature, PROOF_BYTES));
     }
 
     private byte @Nullable [] keyOf(byte[] bytes) {

@@ -44,6 +44,8 @@ public enum Item {
     REPEAT(true, Pace.WITH_THE_BLOCK),
     /** Asks for a copy again: the sender lacks the bytes of a repeat, or now has the pieces of a large batch. */
     LACKING(false, Pace.OVERTAKING),
+    /** Up to where the sender gives no marks, and the cold starts that it knows of. */
+    HIGH_WATER(true),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */

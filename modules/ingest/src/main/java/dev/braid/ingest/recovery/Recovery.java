@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,32 @@ public final class Recovery {
 
     /** The only node with a newer catalog may die before it has passed that on. */
     private static final long CATALOG_NANOS = 10_000_000_000L;
+
+    /**
+     * What the catalog says of this member's shard.
+     *
+     * @param isHeir whether its seat can still go back to the node that had it. That node goes on with no merge, so an heir must take no part.
+     * @param sealedBefore how far the shard is known to have sealed
+     * @param marks those that the placer had heard when the trio last stopped
+     * @param countsFrom the trio's marks up to this one say nothing of the shard
+     * @param newestPlan the last move of the site's buckets that has been planned
+     */
+    public record Brief(
+            List<NodeId> members,
+            boolean isHeir,
+            long sealedBefore,
+            List<Long> marks,
+            long countsFrom,
+            long newestPlan) {}
+
+    /** What lets a member start on less than two sound peers, apart from a fence. */
+    private enum Excuse {
+        NONE,
+        /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
+        FOUNDER,
+        /** An operator has said to go on from the one disk that is left. */
+        ONE_DISK
+    }
 
     /** What concerns one peer, in the current session. */
     private static final class Side {
@@ -72,21 +99,18 @@ public final class Recovery {
     private final Recopying recopying;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
-    private List<NodeId> members = List.of();
-    private long knownSealedBefore;
-    private long earlierLifeSealedBefore;
+    private final BooleanSupplier doubtsCatalog;
+    private Brief brief = new Brief(List.of(), false, 0, List.of(), 0, 0);
+    private Phase phase = Phase.GREETING;
+    private Excuse excuse = Excuse.NONE;
 
-    /** How far the trio's disks reached when this member became ready, and that moment as a window and by the steady clock. */
-    private long resumedFrom, resumedIn, resumedNanos;
+    /** The highest that a sender has shown while this member was not ready. */
+    private long sendersMark;
 
-    private long newestPlan;
+    /** Where the gap of this start will end, once that has been announced. */
+    private long gapEnd;
+
     private long lackingTicks;
-    private boolean trustsOneDisk;
-    private boolean doubtsCatalog;
-    private boolean isHeir;
-    private boolean isFounder;
-    private boolean inherited;
-    private boolean ready;
     private long readyTicket;
     private long mergedFrom;
     private int behindTicks;
@@ -103,7 +127,9 @@ public final class Recovery {
             HistoryMerge history,
             Fencing fencing,
             Refill refill,
-            Recopying recopying) {
+            Recopying recopying,
+            BooleanSupplier doubtsCatalog) {
+        this.doubtsCatalog = doubtsCatalog;
         this.recopying = recopying;
         this.refill = refill;
         this.fencing = fencing;
@@ -119,30 +145,37 @@ public final class Recovery {
         sides = new Side[] {new Side(loop.nanos()), new Side(loop.nanos())};
     }
 
-    /**
-     * @param heir whether this member's seat can still go back to the node that had it. That node goes on with no merge, so an heir must take no part.
-     * @param sealedBefore how far the catalog knows the trio to have sealed
-     * @param earlierSealedBefore the same, by this node's word before its start. That holds for the start even if it is heard long after it.
-     * @param plan the last move of the site's buckets that the catalog has planned
-     */
-    public void configure(
-            List<NodeId> trioMembers, boolean heir, long sealedBefore, long earlierSealedBefore, long plan) {
-        earlierLifeSealedBefore = earlierSealedBefore;
-        isHeir = heir;
-        newestPlan = plan;
-        members = trioMembers;
-        knownSealedBefore = sealedBefore;
+    public void configure(Brief next) {
+        brief = next;
     }
 
-    /** Until other nodes have shown that this node's catalog is not an old one. */
-    public void doubtCatalog(boolean doubts) {
-        doubtsCatalog = doubts;
-    }
-
-    /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
+    /** See {@link Excuse#FOUNDER}. */
     public void startAsFounder() {
-        isFounder = isUnused();
-        if (isFounder) refill.lackNothing();
+        if (!isUnused()) return;
+        excuse = Excuse.FOUNDER;
+        refill.lackNothing();
+    }
+
+    /** A sender has echoed a mark of this trio's. */
+    public void hearSender(long mark) {
+        if (mark <= brief.countsFrom) return;
+        if (!isReady()) sendersMark = Math.max(sendersMark, mark);
+        judge(mark);
+        refill.highWater.hearSender(mark);
+    }
+
+    /** The catalog has been found current since the gaps up to a window were noted, so the placer's marks have been heard. */
+    public void confirmedByCatalog(long window) {
+        brief.marks.forEach(this::judge);
+        refill.highWater.witnessedUntil(window);
+    }
+
+    /** Whether an answer from this window on must wait for a witness, since the trio, or both peers, may have started on old disks. */
+    public boolean awaitsWitness(long window) {
+        long until = refill.highWater.unwitnessedUntil();
+        boolean isAlone =
+                !peers.get(0).status().ready() && !peers.get(1).status().ready();
+        return isAlone || keepsResealedWindows() || (until != 0 && window < until + Refill.AHEAD_WINDOWS);
     }
 
     /** Whether what the trio once saved may be on none of its disks. It would seal those windows again, without their rows. */
@@ -176,8 +209,8 @@ public final class Recovery {
         if (!hasLostHistory() || !lacksHistory()) return false;
         long first = refill.resealedBefore();
         if (lacksSealedWindows() || hasLostTwoDisks())
-            first = Math.max(first, Math.max(knownSealedBefore, Windows.of(peers.siteMillis()) + 1));
-        LOG.warn("{} give up all windows before {}", members, first);
+            first = Math.max(first, Math.max(brief.sealedBefore, Windows.of(peers.siteMillis()) + 1));
+        LOG.warn("{} give up all windows before {}", brief.members, first);
         ledger.skipTo(first, first);
         ledger.closeBefore(first);
         // The peers learn of it from new greetings.
@@ -187,36 +220,37 @@ public final class Recovery {
 
     /** Whether this member knows which windows it may have closed, and so may store batches. */
     public boolean mayStore() {
-        return inherited && !isHeir;
+        return phase != Phase.GREETING && !brief.isHeir;
     }
 
     /** Whether it has merged, even if it is an heir and so not yet ready. */
     public boolean isPrepared() {
-        return ready
-                || (merged[0] && merged[1] && readyTicket != 0 && store.log().reached(readyTicket));
+        return phase == Phase.PREPARED || phase == Phase.READY;
     }
 
     /** A seat has gone back to this peer. Its heir may have had nothing. */
     public void mergeAgainFrom(TrioPeer peer) {
-        if (ready) return;
+        if (isReady()) return;
         merged[peer.slot()] = false;
         history.mergedAtStart(peer, false);
-        readyTicket = 0;
+        if (phase == Phase.SYNCING || phase == Phase.PREPARED) enter(Phase.MERGING);
     }
 
     /** Whether it has merged, and so may close, vote and answer. */
     public boolean isReady() {
-        return ready;
+        return phase == Phase.READY;
     }
 
     /** What the merge is waiting for. It completes the sentence "This node is ...". */
     public String activity() {
         if (merged[0] && merged[1] && awaitsCatalog()) return "checking that its catalog is current";
         if (merged[0] && merged[1] && !loop.clock().isSettled()) return "checking its clock";
+        if (phase == Phase.MERGING && gapEnd != 0 && merged[0] && merged[1]) return "telling the others of its start";
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
         for (TrioPeer peer : peers)
-            if (!merged[peer.slot()] && (inherited || !isGreeted(peer) || peer.isSilent())) waiting.add(peer.id());
+            if (!merged[peer.slot()] && (phase != Phase.GREETING || !isGreeted(peer) || peer.isSilent()))
+                waiting.add(peer.id());
         return waiting.isEmpty() ? "comparing its disk with the others'" : "waiting to merge with " + waiting;
     }
 
@@ -226,12 +260,12 @@ public final class Recovery {
      */
     public @Nullable NodeId stopWaiting() {
         if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
-            trustsOneDisk = true;
+            excuse = Excuse.ONE_DISK;
             refill.noteLostBefore(Windows.of(peers.siteMillis()) + 1);
             refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
         }
-        if (ready && refill.unfilledPeer() instanceof TrioPeer peer) {
+        if (isReady() && refill.unfilledPeer() instanceof TrioPeer peer) {
             refill.lackNothing();
             return peer.id();
         }
@@ -249,7 +283,7 @@ public final class Recovery {
 
     private @Nullable TrioPeer onlyAbsentPeer() {
         for (TrioPeer peer : peers)
-            if (!ready
+            if (!isReady()
                     && !merged[peer.slot()]
                     && !peer.isOpen()
                     && peers.other(peer).isOpen()) return peer;
@@ -259,7 +293,8 @@ public final class Recovery {
     public void greet(TrioPeer peer) {
         refill.tell(peer);
         refill.provenance.tell(peer);
-        new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
+        refill.highWater.tell(peer);
+        new Greeting(brief.members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
     }
 
     public void receive(TrioPeer peer, Greeting greeting) {
@@ -272,52 +307,91 @@ public final class Recovery {
     }
 
     public void step() {
-        if (ready && resumedBehindAnEarlierLife())
-            refill.noteResealedBefore(Math.max(earlierLifeSealedBefore, resumedIn) + Refill.AHEAD_WINDOWS);
-        if (ready && keepsResealedWindows()) stop();
+        for (int i = 0; i < brief.marks.size(); i++) judge(brief.marks.get(i));
+        judge(sendersMark);
+        if (isReady() && keepsResealedWindows()) stop();
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
-        if (ready) {
-            if (peers.get(0).status().ready() && peers.get(1).status().ready()) refill.provenance.allHaveMerged();
-            refill.keepBookmark();
-            recopying.step();
-            // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
-            for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
-            return;
-        }
-        if (!store.startSynced()) return;
+        if (isReady()) keepUp();
+        else if (store.startSynced()) advance();
+    }
+
+    private void keepUp() {
+        if (peers.get(0).status().ready() && peers.get(1).status().ready()) refill.provenance.allHaveMerged();
+        refill.keepBookmark();
+        recopying.step();
+        // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
+        for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
+    }
+
+    private void advance() {
         for (TrioPeer peer : peers)
             if (!merged[peer.slot()] && isExcused(peer) && isGreeted(peers.other(peer))) doWithout(peer);
         if (lacksHistory()) {
             // A peer may yet return on its own disk, and must then be merged from anew.
-            inherited = false;
+            enter(Phase.GREETING);
             for (TrioPeer peer : peers) if (isGreeted(peer)) merged[peer.slot()] = false;
             return;
         }
-        // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
-        for (TrioPeer peer : peers)
-            if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
-        if (awaitsRecopying()) return;
-        // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
-        boolean allBegin = !merged[0] && !merged[1] && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1));
-        if (!inherited && allBegin && !refill.begin()) return;
-        for (TrioPeer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
-        inherited = true;
-        for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
-        if (!merged[0] || !merged[1] || awaitsCatalog() || !loop.clock().isSettled()) return;
-        agreement.advance();
-        if (readyTicket == 0) {
+        if (phase == Phase.GREETING && inheritFromBoth()) enter(Phase.MERGING);
+        if (phase == Phase.MERGING && merge()) {
             agreement.votes().withdrawBaselessVotes();
             refill.mergedLiveWindows();
             readyTicket = store.log().barrier();
+            enter(Phase.SYNCING);
         }
-        if (isHeir || !isPrepared()) return;
-        resumedFrom = reachedBefore();
-        resumedIn = Windows.of(peers.siteMillis());
-        resumedNanos = loop.nanos();
-        ready = true;
+        if (phase == Phase.SYNCING || phase == Phase.PREPARED) agreement.advance();
+        if (phase == Phase.SYNCING && store.log().reached(readyTicket)) enter(Phase.PREPARED);
+        if (phase == Phase.PREPARED && !brief.isHeir) becomeReady();
+    }
+
+    private void enter(Phase next) {
+        if (!phase.successors().contains(next)) throw new IllegalStateException(phase + " can't lead to " + next);
+        phase = next;
+        if (next == Phase.GREETING) gapEnd = 0;
+    }
+
+    private boolean inheritFromBoth() {
+        // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
+        for (TrioPeer peer : peers) if (!merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return false;
+        if (awaitsRecopying()) return false;
+        // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
+        boolean allBegin = !merged[0] && !merged[1] && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1));
+        if (allBegin && !refill.begin()) return false;
+        for (TrioPeer peer : peers) if (!merged[peer.slot()] && !inherit(peer)) return false;
+        return true;
+    }
+
+    private boolean merge() {
+        for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
+        if (!merged[0] || !merged[1] || awaitsCatalog() || !loop.clock().isSettled()) return false;
+        agreement.advance();
+        return noteGap();
+    }
+
+    /** False while no peer has agreed to it. */
+    private boolean noteGap() {
+        if (gapEnd == 0) {
+            if (!startsCold()) return true;
+            gapEnd = Windows.of(peers.siteMillis()) + 1;
+        }
+        if (!refill.highWater.hush(gapEnd)) return false;
+        refill.highWater.noteGap(reachedBefore(), gapEnd);
+        refill.highWater.hearSender(sendersMark);
+        return true;
+    }
+
+    /** Whether marks apply to this shard, and two members that have sealed together may both have started since. */
+    private boolean startsCold() {
+        if (brief.countsFrom == Long.MAX_VALUE || reachedBefore() <= ledger.firstWindow()) return false;
+        for (TrioPeer peer : peers) if (!peer.status().ready() && !fencing.excuses(peer)) return true;
+        return false;
+    }
+
+    private void becomeReady() {
+        enter(Phase.READY);
         history.mergedFrom(mergedFrom);
-        LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
+        LOG.info("Merged with {}, from window {} on", brief.members, ledger.sealedBefore());
         agreement.votes().reconsiderBaselessCloses();
         roster.rebuild(store, peers.siteMillis());
         for (TrioPeer peer : peers) {
@@ -331,10 +405,12 @@ public final class Recovery {
         lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
         for (TrioPeer peer : peers)
-            if ((!inherited || (isFounder && !ready)) && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
+            if ((phase == Phase.GREETING || (excuse == Excuse.FOUNDER && !isReady()))
+                    && isGreeted(peer)
+                    && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
         for (TrioPeer peer : peers) behind |= peer.status().syncedSealsBefore() > ledger.sealedBefore();
-        behindTicks = ready && behind && sealedAtTick == ledger.sealedBefore() ? behindTicks + 1 : 0;
+        behindTicks = isReady() && behind && sealedAtTick == ledger.sealedBefore() ? behindTicks + 1 : 0;
         sealedAtTick = ledger.sealedBefore();
         if (behindTicks < BEHIND_TICKS) return;
         behindTicks = 0;
@@ -346,7 +422,11 @@ public final class Recovery {
      * its seat back, and lacks nothing that the seat has acknowledged.
      */
     private boolean awaitsRecopying() {
-        if (!isHeir || inherited || trustsOneDisk || !isBlank() || refill.areBothCopied()) return false;
+        if (!brief.isHeir
+                || phase != Phase.GREETING
+                || excuse == Excuse.ONE_DISK
+                || !isBlank()
+                || refill.areBothCopied()) return false;
         // Without a peer, or beside a full one, the trio needs this member now.
         for (TrioPeer peer : peers)
             if (merged[peer.slot()] || (peer.status().ready() && !peer.status().storing())) return false;
@@ -355,27 +435,25 @@ public final class Recovery {
 
     /** Members that all start may have old catalogs on old disks, and so not know how far their trio has sealed. */
     private boolean awaitsCatalog() {
-        return doubtsCatalog
+        return doubtsCatalog.getAsBoolean()
                 && !peers.get(0).status().ready()
                 && !peers.get(1).status().ready()
                 && loop.nanos() - startedNanos < CATALOG_NANOS;
     }
 
-    /**
-     * The other life can be a later one, if a swap of machines was undone. Its word then lies after this one's start, which is
-     * dated back from now, since clocks are least sure just after a start.
-     */
-    private boolean resumedBehindAnEarlierLife() {
-        if (Math.max(resumedFrom, ledger.oldestKept()) >= earlierLifeSealedBefore) return false;
-        long resumedMillis = peers.siteMillis() - (loop.nanos() - resumedNanos) / 1_000_000;
-        return earlierLifeSealedBefore <= Math.max(resumedIn, Windows.of(resumedMillis)) + Refill.AHEAD_WINDOWS;
+    private void judge(long mark) {
+        long lostBefore = mark > brief.countsFrom ? refill.highWater.lossShownBy(mark) : 0;
+        if (lostBefore != 0) refill.noteResealedBefore(lostBefore + Refill.AHEAD_WINDOWS);
     }
 
     /** Puts this member where it would be if the loss had been known at its start. */
     private void stop() {
-        LOG.warn("{} went on from old disks, and may lack batches before window {}", members, refill.resealedBefore());
-        ready = inherited = merged[0] = merged[1] = false;
-        readyTicket = 0;
+        LOG.warn(
+                "{} went on from old disks, and may lack batches before window {}",
+                brief.members,
+                refill.resealedBefore());
+        enter(Phase.GREETING);
+        merged[0] = merged[1] = false;
         lackingTicks = LOST_TICKS;
         for (TrioPeer peer : peers) peer.reset();
     }
@@ -395,7 +473,7 @@ public final class Recovery {
 
     /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
     private boolean hasLostTwoDisks() {
-        if (trustsOneDisk) return false;
+        if (excuse == Excuse.ONE_DISK) return false;
         int blank = isBlank() ? 1 : 0;
         long reached = Math.max(ledger.progress().settledBefore(), refill.closedByAllBefore());
         long kept = ledger.oldestKept();
@@ -416,7 +494,7 @@ public final class Recovery {
     /** Whether this member's disk is an old one or a copy, or is unused and not one that the trio began with. */
     private boolean isBlank() {
         if (refill.provenance.mayBeOld(awaitsBoth())) return true;
-        return (!ready && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
+        return (!isReady() && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
     private boolean isBlank(TrioPeer peer) {
@@ -430,7 +508,7 @@ public final class Recovery {
 
     /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */
     private boolean isUnused() {
-        return !ready && ledger.closedBefore() <= ledger.firstWindow();
+        return !isReady() && ledger.closedBefore() <= ledger.firstWindow();
     }
 
     private boolean isUnused(TrioPeer peer) {
@@ -445,9 +523,9 @@ public final class Recovery {
 
     /** False while a peer that may have them is still to be heard. */
     private boolean lacksSealedWindows() {
-        if (ready || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
+        if (isReady() || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && !isGreeted(peer)) return false;
-        return reachedBefore() < knownSealedBefore;
+        return reachedBefore() < brief.sealedBefore;
     }
 
     private long reachedBefore() {
@@ -462,7 +540,9 @@ public final class Recovery {
 
     private boolean isExcused(TrioPeer peer) {
         return fencing.excuses(peer)
-                || (isFounder && loop.nanos() - startedNanos > FOUNDING_NANOS && (!isGreeted(peer) || peer.isSilent()));
+                || (excuse == Excuse.FOUNDER
+                        && loop.nanos() - startedNanos > FOUNDING_NANOS
+                        && (!isGreeted(peer) || peer.isSilent()));
     }
 
     private void doWithout(TrioPeer peer) {
@@ -478,8 +558,8 @@ public final class Recovery {
         Greeting greeting = sides[peer.slot()].greeting;
         return greeting != null
                 && fencing.agreesWith(peer)
-                && peer.status().newestPlan() <= newestPlan
-                && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
+                && peer.status().newestPlan() <= brief.newestPlan
+                && Set.copyOf(greeting.members()).equals(Set.copyOf(brief.members));
     }
 
     private boolean inherit(TrioPeer peer) {
@@ -497,7 +577,7 @@ public final class Recovery {
         if (side.greeting == null || side.running || loop.nanos() - side.retryAtNanos < 0) return;
         // One peer at a time, or both would send everything.
         TrioPeer other = peers.other(peer);
-        if (sides[other.slot()].running && (!ready || other.isPrompt())) return;
+        if (sides[other.slot()].running && (!isReady() || other.isPrompt())) return;
         side.running = true;
         ledger.skipTo(
                 side.greeting.progress().settledBefore(),
@@ -506,16 +586,16 @@ public final class Recovery {
         long first = skippedTo - Ledger.LIVE_SEALED_WINDOWS;
         history.due(peer, first);
         mergedFrom = Math.max(mergedFrom, first);
-        var purpose = ready ? CopyReconciler.Purpose.LIVE : CopyReconciler.Purpose.MERGE;
+        var purpose = isReady() ? CopyReconciler.Purpose.LIVE : CopyReconciler.Purpose.MERGE;
         // A new trio has next to no history, and would otherwise depend on every member until that was merged.
-        boolean takesHistory = !ready && skippedTo <= ledger.firstWindow() + Ledger.LIVE_SEALED_WINDOWS;
+        boolean takesHistory = !isReady() && skippedTo <= ledger.firstWindow() + Ledger.LIVE_SEALED_WINDOWS;
         long from = takesHistory ? Math.min(first, ledger.oldestKept() - Ledger.MARGIN_WINDOWS) : first;
         reconciler.compare(peer, purpose, from, CopyReconciler.ALL_LATER, result -> {
             side.running = false;
             side.retryAtNanos = loop.nanos() + RETRY_NANOS;
             if (result == CopyReconciler.Result.FAILED || !side.equals(sides[peer.slot()])) return;
             // The peer's votes can be taken on only now that their batches are here.
-            if (!ready && !inherit(peer)) return;
+            if (!isReady() && !inherit(peer)) return;
             merged[peer.slot()] = true;
             if (takesHistory) history.mergedAtStart(peer, true);
             peer.caughtUp(true);

@@ -5,6 +5,7 @@ import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.ColdStarts;
 import dev.braid.ingest.store.Reach;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -41,6 +42,7 @@ public final class Refill {
     }
 
     public final Provenance provenance;
+    public final HighWater highWater;
     private final Loop loop;
     private final TrioPeers peers;
     private final Store store;
@@ -68,6 +70,8 @@ public final class Refill {
         bookmarkNanos = loop.nanos();
         int run = (loop.wallMillis() + self.name()).hashCode() * 2 + 1;
         provenance = new Provenance(peers, store, run, () -> mark(lacksBefore));
+        ColdStarts starts = store.reach() instanceof Reach noted ? noted.coldStarts() : ColdStarts.NONE;
+        highWater = new HighWater(peers, ledger, starts, () -> mark(lacksBefore));
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
@@ -151,6 +155,7 @@ public final class Refill {
     public void forget(TrioPeer peer) {
         sessions[peer.slot()] = new Session();
         provenance.forget(peer);
+        highWater.forget(peer);
     }
 
     /** @param isHeir its progress then counts for nothing, since the seat may go back to a disk that has not made it */
@@ -273,6 +278,7 @@ public final class Refill {
                 lostBefore,
                 provenance.origin(),
                 provenance.stoppedRun(),
-                resealedBefore);
+                resealedBefore,
+                highWater.starts());
     }
 }

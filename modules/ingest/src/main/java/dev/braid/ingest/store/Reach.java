@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param resealedBefore the trio has gone on from old disks, and so may lack batches of any earlier window
  */
 public record Reach(
-        long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, int stoppedRun, long resealedBefore) {
+        long lacksBefore,
+        long closedByAllBefore,
+        long lostBefore,
+        Origin origin,
+        int stoppedRun,
+        long resealedBefore,
+        ColdStarts coldStarts) {
     /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
     public record Origin(long segment, long birth) {
         public static final Origin UNKNOWN = new Origin(0, 0);
@@ -25,14 +31,16 @@ public record Reach(
         if (in.remaining() == 0) return null;
         long lacksBefore = in.varint(), closedByAllBefore = in.varint();
         // Release 0.5 wrote no more.
-        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0, 0);
+        if (in.remaining() == 0)
+            return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0, 0, ColdStarts.NONE);
         return new Reach(
                 lacksBefore,
                 closedByAllBefore,
                 in.varint(),
                 new Origin(in.varint(), in.i64()),
                 in.remaining() == 0 ? 0 : in.i32(),
-                in.remaining() == 0 ? 0 : in.varint());
+                in.remaining() == 0 ? 0 : in.varint(),
+                in.remaining() == 0 ? ColdStarts.NONE : ColdStarts.read(in));
     }
 
     void write(WireWriter out) {
@@ -41,7 +49,7 @@ public record Reach(
                 .varint(lostBefore)
                 .varint(origin.segment)
                 .i64(origin.birth);
-        if (stoppedRun != 0 || resealedBefore != 0) out.i32(stoppedRun);
-        if (resealedBefore != 0) out.varint(resealedBefore);
+        if (stoppedRun == 0 && resealedBefore == 0 && coldStarts.gaps().isEmpty()) return;
+        coldStarts.write(out.i32(stoppedRun).varint(resealedBefore));
     }
 }

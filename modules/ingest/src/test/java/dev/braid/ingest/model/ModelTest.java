@@ -117,6 +117,20 @@ class ModelTest {
     }
 
     @Test
+    void aMarkShowsEveryLossOfItsWindowsAndNoOther() {
+        var model = new MarkModel(EnumSet.allOf(MarkModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes).containsExactly("confirmed", "reported");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void marksGoWrongWithout(MarkModel.Rule rule) {
+        assertThat(new MarkModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
     void noWindowExpiresEarlyAndNoBatchThatIsTooOldIsSaved() {
         var model = new ExpiryModel(EnumSet.allOf(ExpiryModel.Rule.class));
         assertThat(model.explore()).isNull();
