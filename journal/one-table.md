@@ -178,4 +178,4 @@ Testers then found five more ways to a second table. Each path had its own condi
 | Always give that reader an older table | The two disagree until the first has moved, a look-back later. |
 | **Have it read no earlier input, and only otherwise give it an older table** | Chosen. |
 
-Readers of two tables still differ until the move. A `LATEST` over a view that reads another `LATEST` keeps the rows that it made before the inner one moved.
+Readers of two tables still differed until the move, and a `LATEST` over a view that reads another `LATEST` kept the rows that it had made before the inner one moved. So [the moves were deleted](results-as-input.md#the-wrong-answers).

@@ -29,6 +29,9 @@ public final class FindAll {
     private final Simulation.Settings settings = new Simulation.Settings(
             Files.readString(Path.of("examples/lanternet.sql")), 2, 1, Duration.ofSeconds(15), false);
 
+    /** Whether the bug that is being sought needs queries that read others. */
+    private volatile boolean stacked;
+
     FindAll() throws Exception {}
 
     public static void premain(String options, Instrumentation given) {
@@ -40,6 +43,7 @@ public final class FindAll {
     }
 
     private boolean find(Path bug) throws Exception {
+        stacked = bug.getFileName().toString().startsWith("reader-");
         var next = new AtomicLong(1);
         while (next.get() <= (COUNTED_SEEDS > 0 ? COUNTED_SEEDS : LAST_SEED)) {
             redefine(bug, true);
@@ -75,7 +79,7 @@ public final class FindAll {
     /** Null if the seed passes. */
     private String failureOf(long seed) {
         try {
-            new Simulation(seed, settings, planner).run();
+            new Simulation(seed, stacked ? settings.withAStack(seed) : settings, planner).run();
             return null;
         } catch (RuntimeException | AssertionError failure) {
             return String.valueOf(failure.getMessage());

@@ -7,8 +7,9 @@ VIEW = "CREATE VIEW {0} AS SELECT MAX(ts) AS ts, k, ARG_MAX(kind, ts) AS kind, C
 QUERY = "CREATE QUERY {0} {1} AS SELECT kind, n FROM LATEST(TABLE {2}, DESCRIPTOR(ts), DESCRIPTOR(k));"
 WAITS = "WITH (allowed_lateness = '10 s')"
 SQL = ("CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, kind VARCHAR);" + VIEW.format("counts", "") + VIEW.format("flaps", "HAVING COUNT(*) <> 3")
+       + "CREATE QUERY flapping AS SELECT * FROM flaps; CREATE QUERY flapping_waits " + WAITS + " AS SELECT * FROM flaps;"
        + QUERY.format("live", "", "counts") + QUERY.format("waits", WAITS, "counts")
-       + QUERY.format("live_verdict", "", "flaps") + QUERY.format("verdict_waits", WAITS, "flaps"))
+       + (QUERY.format("live_verdict", "", "flapping") + QUERY.format("verdict_waits", WAITS, "flapping_waits")).replace("(ts)", "(window_time)"))
 KIND = "up" if CONTROL else "down"
 WANTED = {"live": [{"kind": KIND, "n": 3}], "waits": [{"kind": KIND, "n": 4}], "live_verdict": [], "verdict_waits": [{"kind": KIND, "n": 4}]}
 

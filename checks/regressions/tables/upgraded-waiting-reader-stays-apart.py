@@ -17,7 +17,9 @@ time.sleep(10)
 c.kill(*c.nodes)
 c.home = HOME
 c.form()
-window = this_window() + 40
+if eventually(lambda: "later_reader was stopped" in str(c.problems()), 20):
+    fine(f"one reader is stopped: {c.problems()}")
+window = this_window() + 20
 events = {name: c.windows("a-1", name, window, window)[window] for name in ("first_reader", "later_reader")}
 say(events)
 rows = {name: event["rows"] for name, event in events.items()}

@@ -8,6 +8,8 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +186,14 @@ public record Catalog(
                 && queries.stream()
                         .noneMatch(
                                 later -> later.id() > query.id() && later.name().equals(query.name()));
+    }
+
+    /** The queries whose results others read. Those are kept for as long as batches are, from {@link #safeBeforeWindow} on. */
+    public Set<String> queriesRead() {
+        return queries.stream()
+                .filter(query -> !query.plan().queriesRead().isEmpty() && keepsTables(query))
+                .flatMap(query -> query.plan().queriesRead().stream())
+                .collect(Collectors.toSet());
     }
 
     /** The checkpoints that are part of some baseline. They outlive the replicas that wrote them. */

@@ -27,11 +27,7 @@ public record Table(
         this(id, firstWindow, inputFromWindow, shareName, shareName == null);
     }
 
-    /** An empty table that no other version reads, for windows that can't have this one's past. */
-    public Table standIn(long fromWindow) {
-        return new Table(STAND_IN + id, fromWindow, fromWindow, null);
-    }
-
+    /** Up to 0.6, an empty one took the place of a table for windows that could not have its past. */
     public boolean isStandIn() {
         return id.startsWith(STAND_IN);
     }

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Where the stages of a query have partitions, and which of them feed which. The placer and the replicas share it. */
 public final class Zones {
+    /** The one zone of a stage that reads a query's results. No trio can have this name. */
+    public static final String RESULTS = "_results";
+
     private Zones() {}
 
     /** The {@link #trios}, and the table trio if the plan reads it. No version counts that one as its own, since none can leave it out. */
@@ -41,6 +44,7 @@ public final class Zones {
         Stage spec = query.plan().stages().get(stage);
         if (spec.scope() == Stage.Scope.GLOBAL || spec.scope() == Stage.Scope.FINAL) return List.of("");
         if (spec.keyedTable() != null) return List.of(Topology.TABLES);
+        if (spec.queryRead() != null) return List.of(RESULTS);
         var zones = new TreeSet<String>();
         for (String trio : query.trios()) {
             Site site = topology.site(topology.trio(trio).site());

@@ -56,6 +56,7 @@ public record NodeCore(
         var gated = new GatedStreams(overlay, ceilings);
         var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile);
         var results = new ResultKeeper(platform, self, overlay, overlay, ceilings, Engine::compile);
+        replicas.readResultsFrom(results);
         var control =
                 new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings);
         overlay.onIdentity(new Identity() {

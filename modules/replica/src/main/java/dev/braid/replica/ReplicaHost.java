@@ -36,6 +36,8 @@ import dev.braid.replica.run.Combiners;
 import dev.braid.replica.run.InputBudget;
 import dev.braid.replica.run.StageContext;
 import dev.braid.replica.site.MissedReads;
+import dev.braid.replica.site.ResultLog;
+import dev.braid.replica.site.ResultStages;
 import dev.braid.replica.site.SiteStages;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.store.Checkpoints;
@@ -91,6 +93,7 @@ public final class ReplicaHost implements Replicas {
     private final FencedStreams streams;
     private final TableHost tables;
     private final Combiners combiners;
+    private final ResultStages resultStages;
     private final SharedStreams shared =
             new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
     private final KeptCheckpoints keptCheckpoints;
@@ -136,6 +139,7 @@ public final class ReplicaHost implements Replicas {
                 memory,
                 new FrameCache.Budget(platform.loop()));
         combiners = new Combiners(context);
+        resultStages = new ResultStages(context);
         keptCheckpoints = new KeptCheckpoints(
                 platform,
                 self,
@@ -163,6 +167,11 @@ public final class ReplicaHost implements Replicas {
                         "braid_queries_paused",
                         "Queries of which this node has paused some work",
                         failures::pausedQueries);
+    }
+
+    /** Call before the first catalog. */
+    public void readResultsFrom(ResultLog.Keeper keeper) {
+        resultStages.readFrom(keeper);
     }
 
     public void catalog(Catalog catalog) {
@@ -320,6 +329,7 @@ public final class ReplicaHost implements Replicas {
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
         directories = kept;
         followTrios(flow);
+        resultStages.follow(flow, partition -> usable(partition) != null, this::codeOf, this::giveUp);
         combiners.follow(flow, partition -> usable(partition) != null);
     }
 
@@ -408,6 +418,7 @@ public final class ReplicaHost implements Replicas {
         if (name == null) return null;
         FrameStreams.Source source = openReplica(name, outlet);
         for (SiteStages stages : trios.values()) if (source == null) source = stages.open(name, outlet);
+        if (source == null) source = resultStages.open(name, outlet);
         if (source == null) source = openCombiner(name, outlet);
         return source != null ? source : shared.open(name, outlet);
     }
@@ -430,6 +441,7 @@ public final class ReplicaHost implements Replicas {
     private void receive(NodeId from, byte[] bytes) {
         ReplicaMessage message = ReplicaMessage.decode(bytes);
         if (message instanceof ReplicaMessage.Status status && !context.poller().receive(from, status)) return;
+        if (message instanceof ReplicaMessage.Ask ask && resultStages.answer(from, ask)) return;
         StageReplica replica = replicas.get(message.partition());
         if (message instanceof ReplicaMessage.AskPiece ask && ask.name().stored()) serveCheckpoint(from, ask);
         else if (message instanceof ReplicaMessage.OfState answer && !(answer instanceof ReplicaMessage.AskPiece))

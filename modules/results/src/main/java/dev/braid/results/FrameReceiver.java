@@ -37,6 +37,7 @@ final class FrameReceiver implements FrameStreams.Sink {
     private final QueryCode code;
     private final Listener listener;
     private final Worker worker;
+    private final InputMarks inherited;
     private final boolean live;
 
     private final TreeMap<Long, byte[]> frames = new TreeMap<>();
@@ -67,6 +68,7 @@ final class FrameReceiver implements FrameStreams.Sink {
             if (failure.isPause()) context.loop.schedule(RETRY_NANOS, retry);
             else listener.failed(failure.reason());
         });
+        inherited = new InputMarks(context, code.query(), retry, listener::gone);
         subscription = subscribe(from);
     }
 
@@ -110,16 +112,17 @@ final class FrameReceiver implements FrameStreams.Sink {
         while (!busy
                 && next < listener.limit()
                 && frames.containsKey(next)
-                && context.mayTake(producer.partition(), next, retry)) {
+                && context.mayTake(producer.partition(), next, retry)
+                && inherited.of(next) instanceof InputMarks.Found marks) {
             long window = next;
             byte[] frame = Objects.requireNonNull(frames.get(window));
             if (warm && frame.length <= SMALL_BYTES) {
-                worker.runHere(() -> ResultStore.render(code, frame), stored -> hand(window, stored));
+                worker.runHere(() -> ResultStore.render(code, frame, marks), stored -> hand(window, stored));
                 if (window == next) return;
                 continue;
             }
             busy = true;
-            worker.run(live, () -> ResultStore.render(code, frame), stored -> {
+            worker.run(live, () -> ResultStore.render(code, frame, marks), stored -> {
                 busy = false;
                 warm = true;
                 if (window == next && next < listener.limit()) hand(window, stored);
@@ -130,6 +133,7 @@ final class FrameReceiver implements FrameStreams.Sink {
 
     void close() {
         worker.stop();
+        inherited.close();
         frames.clear();
         subscription.close();
     }

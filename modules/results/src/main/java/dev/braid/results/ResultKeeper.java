@@ -5,12 +5,14 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.ResultInput;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.site.ResultLog;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Receives, stores and serves every query's windows on a node of a console site. Elsewhere it does nothing. */
-public final class ResultKeeper implements Results {
+public final class ResultKeeper implements Results, ResultLog.Keeper {
     static final String DIRECTORY = "results";
 
     private static final long CHASE_NANOS = 400_000_000;
@@ -57,7 +59,7 @@ public final class ResultKeeper implements Results {
             Gate gate,
             Function<QueryPlan, CompiledQuery> compiler) {
         this.compiler = compiler;
-        context = new ResultsContext(platform, self, messenger, streams, gate);
+        context = new ResultsContext(platform, self, messenger, streams, gate, new InputFeeds(feeds::get));
         messenger.listen(Messenger.Channel.RESULTS, this::receive);
     }
 
@@ -76,7 +78,12 @@ public final class ResultKeeper implements Results {
             if (!queries.containsKey(old.version().query().id())) forget(old);
         }
         // Listeners run only once every version is in its chain, or one that has just ended would look dropped.
-        for (Query query : queries.values()) versionOf(query).learn(query);
+        Set<String> read = catalog.queriesRead();
+        for (Query query : queries.values()) {
+            VersionResults version = versionOf(query);
+            version.keepForReaders(read.contains(query.name()));
+            version.learn(query);
+        }
         holdForHistory();
         for (Kept each : kept.values()) each.version().follow();
         feeds.values().removeIf(VersionChain::isEmpty);
@@ -96,6 +103,11 @@ public final class ResultKeeper implements Results {
     @Override
     public @Nullable ResultSeries feed(String query) {
         return feeds.get(query);
+    }
+
+    @Override
+    public ResultLog open(Query reader, ResultInput input) {
+        return new DeliveredLog(context, reader, input);
     }
 
     @Override
@@ -159,7 +171,10 @@ public final class ResultKeeper implements Results {
         Kept present = kept.get(query.id());
         if (present != null) return present.version();
         VersionChain chain = feeds.get(query.name());
-        if (chain == null || !chain.continuesWith(query)) chain = new VersionChain();
+        if (chain == null || !chain.continuesWith(query)) {
+            chain = new VersionChain();
+            chain.watch(() -> context.inputs.changed(query.name()));
+        }
         var version = new VersionResults(context, query, new QueryCode(query, compiler), chain::changed);
         chain.add(version);
         feeds.put(query.name(), chain);

@@ -4,6 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
+import dev.braid.operators.ResultMarks;
 import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
@@ -30,6 +31,9 @@ final class ResultStore {
 
     /** Comes before the layout of a result that has tenants. */
     private static final int TENANTS = 1;
+
+    /** Comes before the marks that a window has from the results that it read, if it has any. */
+    private static final int INHERITED = 2;
 
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
@@ -64,13 +68,15 @@ final class ResultStore {
     }
 
     /** What is stored, and passed between nodes, for a frame of the final stage. Any thread may call it. */
-    static byte[] render(QueryCode code, byte[] frame) {
+    static byte[] render(QueryCode code, byte[] frame, InputMarks.Found inherited) {
         FrameEnvelope envelope = FrameEnvelope.decode(frame);
         Result result = Result.of(code.get(), envelope.payload());
         WireWriter out = new WireWriter(result.rowsJson().length + 16)
-                .varint(envelope.coverage().totalMissing());
+                .varint(Math.max(envelope.coverage().totalMissing(), inherited.missingSources()));
         if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
         if (result.tenants() instanceof TenantLayout layout) out.u8(TENANTS).bytes(layout.bytes());
+        if (!inherited.marks().equals(ResultMarks.NONE))
+            out.u8(INHERITED).bytes(inherited.marks().encode());
         return out.raw(result.rowsJson()).toBytes();
     }
 
@@ -152,15 +158,20 @@ final class ResultStore {
             in.skip(1);
             tenants = new TenantLayout(in.bytes());
         }
+        var marks = new ResultMarks(window < wholeFrom, leftOutSites, keptInTables, tablesLackSites);
+        if (stored[in.position()] == INHERITED) {
+            in.skip(1);
+            marks = marks.and(ResultMarks.decode(in.bytes()));
+        }
         return new ResultWindow(
                 window,
                 missingSources,
-                leftOutSites,
+                marks.leftOutSites(),
                 in.raw(in.remaining()),
                 moreRows,
-                keptInTables,
-                tablesLackSites,
-                window < wholeFrom,
+                marks.keptInTables(),
+                marks.tablesLackSites(),
+                marks.partial(),
                 latenessWindows,
                 tenants,
                 columns);

@@ -2,6 +2,7 @@ package dev.braid.results;
 
 import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
+import dev.braid.operators.ResultMarks;
 import dev.braid.operators.TenantLayout;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
  *
- * @param partial whether it looks back on input from before the query began, or that was no longer kept
+ * @param partial whether it looks back on input from before the query began, or that was no longer kept, or on a result that was cut or partial
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
@@ -34,6 +35,10 @@ public record ResultWindow(
 
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
         this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null, Schema.of());
+    }
+
+    public ResultMarks marks() {
+        return new ResultMarks(partial, leftOutSites, keptInTables, tablesLackSites);
     }
 
     /** As a tenant sees it. It must have {@link #tenants}. */

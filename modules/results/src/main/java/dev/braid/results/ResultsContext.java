@@ -29,13 +29,16 @@ final class ResultsContext {
     final WorkMeter meter;
     final AnswerBudget answers = new AnswerBudget();
     final WindowCache.Room cached;
+    final InputFeeds inputs;
 
     private final Messenger messenger;
     private final Gate gate;
     private @Nullable Dataflow dataflow;
     private List<NodeId> peers = List.of();
 
-    ResultsContext(Platform platform, NodeId self, Messenger messenger, FrameStreams streams, Gate gate) {
+    ResultsContext(
+            Platform platform, NodeId self, Messenger messenger, FrameStreams streams, Gate gate, InputFeeds inputs) {
+        this.inputs = inputs;
         this.gate = gate;
         this.platform = platform;
         this.self = self;

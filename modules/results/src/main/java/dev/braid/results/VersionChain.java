@@ -20,6 +20,10 @@ final class VersionChain implements ResultSeries {
         return !versions.isEmpty() && versions.getLast().query().endWindow() == query.firstWindow();
     }
 
+    boolean wasCreatedBefore(long version) {
+        return !versions.isEmpty() && versions.getLast().query().lineage().firstVersion() < version;
+    }
+
     void add(VersionResults version) {
         versions.add(version);
     }

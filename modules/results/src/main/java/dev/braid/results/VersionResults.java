@@ -66,6 +66,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private long troubleMillis;
     private long skipWindows = 1;
     private int turn;
+    private boolean hasReaders;
     private boolean located;
     private boolean overran;
     private boolean closed;
@@ -123,12 +124,18 @@ final class VersionResults implements FrameReceiver.Listener {
         while (heldFrom > first && results.store.has(heldFrom - 1)) heldFrom--;
     }
 
+    /** Other queries' input expires as batches do, when the catalog says that nothing needs it. */
+    void keepForReaders(boolean has) {
+        hasReaders = has;
+    }
+
     boolean awaitsHistory() {
         return Math.max(heldFrom, backfill.lostBefore()) < next;
     }
 
     private long expiredBefore() {
-        return Math.min(pastRetentionBefore(), heldFrom);
+        long neededFrom = hasReaders ? context.dataflow().catalog().safeBeforeWindow() : Long.MAX_VALUE;
+        return Math.min(pastRetentionBefore(), Math.min(heldFrom, neededFrom));
     }
 
     /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */

@@ -1,15 +1,12 @@
 package dev.braid.runner;
 
 import dev.braid.agent.formats.TextValues;
-import dev.braid.frame.JsonRows;
-import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.Result;
 import dev.braid.operators.function.FunctionCaller;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Progress;
 import dev.braid.platform.Tool;
-import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.io.IOException;
@@ -33,8 +30,6 @@ import picocli.CommandLine.Spec;
 public final class RunCommand implements Tool {
     /** Input that spans more than a month is more likely to hold a wrong timestamp than to be meant. */
     private static final long MOST_WINDOWS_UNASKED = 31 * 24 * 3600;
-
-    private record Variant(String query, long lateness, List<String> without) {}
 
     @Spec
     CommandSpec spec;
@@ -84,8 +79,6 @@ public final class RunCommand implements Tool {
     @Option(names = "--zone", defaultValue = "UTC", description = "The zone of times that name none. Default: UTC.")
     ZoneId zone;
 
-    private final FunctionCaller functions = new FunctionCaller();
-
     @Override
     public Integer call() throws IOException {
         Scripts scripts = Scripts.plan(scriptFiles);
@@ -124,51 +117,33 @@ public final class RunCommand implements Tool {
             throw new MalformedException("the input runs from window " + first + " to " + last
                     + ", over 31 days; if no timestamp is wrong, give both --from and --to");
         LeftOutSites leftOut = countLate ? new LeftOutSites() : timeline.leftOut;
-        // A window that leaves a site out has none of its history either, and later ones have all of it again.
-        var runs = new LinkedHashMap<Variant, ReferenceRun>();
-        plans.forEach((name, plan) -> {
-            for (List<String> sites : leftOut.within(name, first, last))
-                runs.put(
-                        new Variant(name, plan.latenessWindows(), sites),
-                        clusterLimits
-                                ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
-                                : new ReferenceRun(plan, timeline.regions(), first));
-        });
-        runs.values().forEach(scripts::fillTables);
-        runs.forEach((variant, run) -> {
-            if (timeline.latestFrom(variant.query()) < first) run.lackOlderRowsOfTables();
-        });
+        var runs = new LinkedHashMap<String, QueryRun>();
+        for (String name : scripts.withInputs(plans.keySet()))
+            runs.put(name, new QueryRun(name, scripts, timeline, leftOut, clusterLimits, first, last));
+        runs.values().forEach(run -> run.readFrom(runs));
+
+        var functions = new FunctionCaller();
         var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
-            runs.forEach((variant, run) ->
-                    printNext(variant, run, timeline.inputs(run.window(), variant.lateness(), first), leftOut, out));
+            for (Map.Entry<String, QueryRun> run : runs.entrySet()) {
+                QueryRun.Given given = run.getValue().next(window, functions);
+                if (plans.get(run.getKey()) instanceof QueryPlan plan)
+                    print(run.getKey(), plan.latenessWindows(), window, given, out);
+            }
             progress.add(1);
         }
     }
 
-    private void printNext(
-            Variant variant, ReferenceRun run, List<ReferenceRun.Input> all, LeftOutSites leftOut, PrintWriter out) {
-        String name = variant.query();
-        List<String> without = variant.without();
-        List<ReferenceRun.Input> inputs =
-                all.stream().filter(input -> !without.contains(input.site())).toList();
-        long window = run.window();
-        try {
-            Result result = functions.run(
-                    () -> false,
-                    () -> clusterLimits ? run.nextDelivered(inputs) : new Result(JsonRows.array(run.next(inputs)), 0));
-            String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
-            if (!without.equals(leftOut.of(name, window)) || (skipEmpty && rows.equals("[]"))) return;
-            out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
-                    + (run.isPartial(window) ? ",\"partial\":true" : "")
-                    + (variant.lateness() > 0
-                            ? ",\"allowed_lateness_ms\":" + Windows.startMillis(variant.lateness())
-                            : "")
-                    + (without.isEmpty() ? "" : ",\"left_out_sites\":" + LeftOutSites.json(without))
-                    + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows
-                    + "}\n");
-        } catch (QueryLimitException e) {
-            throw new MalformedException(name + " stopped at window " + window + ": " + e.getMessage());
-        }
+    private void print(String name, long lateness, long window, QueryRun.Given given, PrintWriter out) {
+        Result result = given.result();
+        List<String> without = given.marks().leftOutSites();
+        String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
+        if (skipEmpty && rows.equals("[]")) return;
+        out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
+                + (given.marks().partial() ? ",\"partial\":true" : "")
+                + (lateness > 0 ? ",\"allowed_lateness_ms\":" + Windows.startMillis(lateness) : "")
+                + (without.isEmpty() ? "" : ",\"left_out_sites\":" + LeftOutSites.json(without))
+                + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "")
+                + ",\"rows\":" + rows + "}\n");
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.runner;
 
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryGraph;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.ReferenceRun;
@@ -13,10 +14,12 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The streams, queries and tables of some SQL files, each of which may use what those before it declare. */
 record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries, Map<String, TableEdit> tables) {
@@ -25,7 +28,8 @@ record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries, Map<
         var earlier = new ArrayList<String>();
         for (Path file : files)
             try {
-                for (Planner.Declaration declaration : new SqlPlanner().plan(earlier, Files.readString(file))) {
+                for (Planner.Declaration declaration :
+                        new SqlPlanner().reading(scripts.results()).plan(earlier, Files.readString(file))) {
                     scripts.take(file, declaration, earlier);
                 }
             } catch (SqlException e) {
@@ -34,7 +38,25 @@ record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries, Map<
                 throw new MalformedException(file + " is not UTF-8 text; save it as UTF-8");
             }
         if (scripts.queries.isEmpty()) throw new MalformedException("there is no CREATE QUERY in " + files);
+        if (QueryGraph.problemAmong(scripts.queries) instanceof String problem) throw new MalformedException(problem);
         return scripts;
+    }
+
+    private Map<String, Planner.Results> results() {
+        var results = new LinkedHashMap<String, Planner.Results>();
+        queries.forEach((name, plan) -> results.put(name, Planner.Results.of(plan)));
+        return results;
+    }
+
+    /** These queries and all that they read, each after its inputs. */
+    List<String> withInputs(Collection<String> names) {
+        var graph = new QueryGraph();
+        queries.forEach(graph::add);
+        return names.stream()
+                .flatMap(name -> Stream.concat(Stream.of(name), graph.below(name).stream()))
+                .distinct()
+                .sorted(graph.inputsFirst())
+                .toList();
     }
 
     /** Every change to a table counts from the first window. */

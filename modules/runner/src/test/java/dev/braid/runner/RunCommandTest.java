@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class RunCommandTest {
@@ -270,6 +272,76 @@ class RunCommandTest {
         assertThat(run(script, "--query", "every", "--input", input, "--cluster-limits"))
                 .contains("\"more_rows\":3,\"rows\":[{\"n\":10002},")
                 .endsWith("{\"n\":3}]}\n");
+    }
+
+    @Test
+    void aQueryReadsAnothersResultsThoughOnlyItIsAskedFor() throws IOException {
+        String readers = file("readers.sql", """
+                CREATE QUERY sums AS SELECT SUM(total) AS total FROM HOP(TABLE q, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND);
+                CREATE QUERY doubled AS SELECT 2 * total AS total, window_time FROM sums;
+                """);
+        assertThat(run(readers, "--query", "doubled", "--input", "s=" + file("rows.jsonl", ROWS))
+                        .lines()
+                        .map(line -> line.replaceFirst(".*sources\":0,", "")))
+                .containsExactly(
+                        "\"partial\":true,\"rows\":[{\"total\":2,\"window_time\":1800000000000}]}",
+                        "\"partial\":true,\"rows\":[{\"total\":2,\"window_time\":1800000001000}]}",
+                        "\"rows\":[{\"total\":16,\"window_time\":1800000002000}]}");
+    }
+
+    @Test
+    void aReaderGetsEveryTypeAsItWasGiven() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, n BIGINT);
+                CREATE QUERY q AS SELECT ts, n, -9223372036854775807 + n AS least_one, n > 3 AS big, n / 3e0 AS third, n * 0.001 AS milli, 'é"' || source AS site,
+                  CAST('2001:db8::1' AS INET) AS address, CAST('10.0.0.0/8' AS CIDR) AS net, FROM_EPOCH_MS(-n) AS window_time FROM s;
+                CREATE QUERY copy AS SELECT * FROM q;
+                """);
+        String input = "s=" + file("rows.jsonl", ROWS);
+        assertThat(run("--input", input, "--query", "copy"))
+                .contains("2.3333")
+                .isEqualTo(run("--input", input, "--query", "q").replace("\"q\"", "\"copy\""));
+    }
+
+    @Test
+    void aReaderOfAResultThatWasCutSaysPartialForAsLongAsItLooksBackOnIt() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, n BIGINT);
+                CREATE QUERY q AS SELECT n FROM s;
+                CREATE QUERY counted AS SELECT COUNT(*) AS n FROM LAGGED(TABLE q, DESCRIPTOR(window_time), INTERVAL '2' SECOND);
+                """);
+        String input = "s=" + file("rows.jsonl", "{\"ts\": 1800000002000, \"n\": 1}\n".repeat(10_002));
+        assertThat(run(
+                                "--input",
+                                input,
+                                "--query",
+                                "counted",
+                                "--cluster-limits",
+                                "--from",
+                                "1800000000",
+                                "--to",
+                                "1800000005")
+                        .lines()
+                        .skip(2)
+                        .map(line -> line.replaceFirst(".*sources\":0,", "")))
+                .containsExactly(
+                        "\"rows\":[{\"n\":0}]}",
+                        "\"partial\":true,\"rows\":[{\"n\":10000}]}",
+                        "\"partial\":true,\"rows\":[{\"n\":10000}]}",
+                        "\"rows\":[{\"n\":0}]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CREATE OR REPLACE QUERY q AS SELECT total FROM q | q would read its own results
+            CREATE QUERY p AS SELECT total FROM q; CREATE OR REPLACE QUERY q AS SELECT total FROM p | its own results, through
+            CREATE QUERY p AS SELECT total FROM q; CREATE OR REPLACE QUERY q AS SELECT n FROM s | p reads the column total
+            CREATE VIEW v AS SELECT total FROM q | a view can't read the query q
+            CREATE QUERY p WITH (regional_feeds = 'always') AS SELECT total FROM q | can't have regional feeds
+            CREATE QUERY p AS SELECT SUM(total) FROM TUMBLE(TABLE q, DESCRIPTOR(window_time), INTERVAL '1' DAY) | an hour at most
+            """)
+    void whatNoReaderCanDoIsRefused(String script, String reason) throws IOException {
+        assertThat(run(file("more.sql", script))).contains(reason);
     }
 
     @Test

@@ -44,6 +44,9 @@ public final class SimulateCommand implements Tool {
     @Option(names = "--storm-seconds", description = "How long each lasts.")
     int stormSeconds = 15;
 
+    @Option(names = "--stacked", description = "Also draw queries that read other queries' results.")
+    boolean stacked;
+
     @Option(names = "--threads", description = "How many seeds to run at once.")
     int threads = Runtime.getRuntime().availableProcessors();
 
@@ -97,7 +100,8 @@ public final class SimulateCommand implements Tool {
 
     private void run(long seed, Simulation.Settings settings, Planner planner) {
         try {
-            Simulation.Outcome outcome = new Simulation(seed, settings, planner).run();
+            Simulation.Outcome outcome =
+                    new Simulation(seed, stacked ? settings.withAStack(seed) : settings, planner).run();
             long[] delays = outcome.delaysMillis();
             passed.increment();
             census.addAll(outcome.census());
@@ -122,7 +126,7 @@ public final class SimulateCommand implements Tool {
                 "seed " + seed + " FAILED: " + (failure instanceof Violation ? failure.getMessage() : failure));
         Stream.of(failure.getStackTrace()).limit(traced ? 40 : 6).forEach(frame -> System.out.println("  at " + frame));
         System.out.printf(
-                "  replay: bin/braid simulate --seed %d --sites %d --cores %d --storms %d --storm-seconds %d --trace%n",
-                seed, sites, cores, storms, stormSeconds);
+                "  replay: bin/braid simulate --seed %d --sites %d --cores %d --storms %d --storm-seconds %d%s --trace%n",
+                seed, sites, cores, storms, stormSeconds, stacked ? " --stacked" : "");
     }
 }

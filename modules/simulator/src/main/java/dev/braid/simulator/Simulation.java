@@ -31,6 +31,7 @@ import dev.braid.simulator.fault.Nemesis;
 import dev.braid.simulator.operator.OnCall;
 import dev.braid.simulator.operator.Prelude;
 import dev.braid.simulator.operator.QueryOperations;
+import dev.braid.simulator.operator.StackOperations;
 import dev.braid.wire.Windows;
 import dev.braid.world.Effect;
 import dev.braid.world.Machine;
@@ -126,6 +127,12 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
     public record Settings(String sql, int sites, int storms, Duration stormLength, boolean traced, int cores) {
         public Settings(String sql, int sites, int storms, Duration stormLength, boolean traced) {
             this(sql, sites, storms, stormLength, traced, 0);
+        }
+
+        /** With queries that read each other's results, as a seed draws them. */
+        public Settings withAStack(long seed) {
+            return new Settings(
+                    sql + StackOperations.draw(new SplittableRandom(seed)), sites, storms, stormLength, traced, cores);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Readers of one LATEST come and go in drawn ways, and must all have the same rows in the end. Add {@code -Dreaders.seeds=300} for more. */
+/** Readers of one LATEST come and go in drawn ways, and must all have the same rows in every window that they share. Add {@code -Dreaders.seeds=300} for more. */
 class DrawnReadersTest extends ScriptScenario {
     private static final String SUMS =
             "SELECT THIS_SECOND() AS ts, target, COUNT(*) AS n FROM HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL %s) GROUP BY target";
@@ -33,7 +33,7 @@ class DrawnReadersTest extends ScriptScenario {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void theyComeToAgree(long seed) {
+    void theyAgree(long seed) {
         var random = new SplittableRandom(seed);
         startScript(
                 "CREATE VIEW v AS " + VIEWS.get((int) (seed % VIEWS.size())) + ";" + counting("q", "measurements"),
@@ -68,12 +68,15 @@ class DrawnReadersTest extends ScriptScenario {
             }
         }
 
-        long window = now() + 90;
-        var sums = new TreeMap<String, Long>();
-        for (String name : readers) sums.put(name, countOf(name, window));
-        assertThat(new TreeSet<>(sums.values()))
-                .as("seed %d: %s after%s", seed, sums, steps)
-                .hasSizeLessThan(2);
+        long soon =
+                readers.stream().mapToLong(name -> newest(name).firstWindow()).reduce(now() - 15, Math::max);
+        for (long window : List.of(soon, soon + 5, soon + 105)) {
+            var sums = new TreeMap<String, Long>();
+            for (String name : readers) sums.put(name, countOf(name, window));
+            assertThat(new TreeSet<>(sums.values()))
+                    .as("seed %d: %s in window %d after%s", seed, sums, window, steps)
+                    .hasSizeLessThan(2);
+        }
     }
 
     private boolean attempt(String line, String body) {

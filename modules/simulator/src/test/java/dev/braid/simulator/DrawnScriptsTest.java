@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DrawnScriptsTest extends ScriptScenario {
     private static final String VIEWS = """
             CREATE VIEW lost AS SELECT ts, target FROM measurements WHERE rtt_us IS NULL;
-            CREATE VIEW best AS SELECT ts, target, rtt_us FROM measurements QUALIFY ROW_NUMBER() OVER (PARTITION BY target ORDER BY rtt_us) = 1;
+            CREATE VIEW best AS SELECT ts, target, rtt_us FROM measurements QUALIFY ROW_NUMBER() OVER (PARTITION BY target ORDER BY ts DESC, rtt_us) = 1;
             CREATE VIEW sliding AS SELECT THIS_SECOND() AS ts, target, COUNT(*) AS n
             FROM HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '12' SECOND) GROUP BY target;
             """;

@@ -2,9 +2,12 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,35 +63,26 @@ class LatestOfPanesTest extends ScriptScenario {
 
     @ParameterizedTest
     @ValueSource(strings = {"seen", "counted"})
-    void aReaderThatMovesToTheTableOfOneWithAnotherLatenessSumsItsPanesAgain(String rows) {
+    void noneStartsBeforeTheTable(String rows) {
         start("measurements");
         long past = now();
         fill(3);
         run(totals("young", rows));
-        fill(1);
-
-        ok("POST queries?from=" + past, totals("old" + WAITING, rows));
-
-        long window = now() + 30;
-        assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
-        long last = cluster.catalog().queries().getLast().id();
-        world.runFor(Duration.ofSeconds(20));
-        assertThat(cluster.catalog().queries().getLast().id()).isEqualTo(last);
+        assertThat(send("POST queries from=" + past, totals("old" + WAITING, rows)))
+                .isEqualTo(409);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"seen", "counted"})
-    void soDoesOneThatIsJoinedByAQueryWithOlderPanes(String rows) {
+    @CsvSource({"seen, true", "counted, true", "seen, false", "counted, false"})
+    void norJoinsItWithOlderPanesOfItsOwn(String rows, boolean waits) {
+        String old = totals("old" + (waits ? WAITING : ""), rows);
         start("measurements");
-        run(totals("old" + WAITING, rows).replace(latest("totals"), "totals"));
+        run(old.replace(latest("totals"), "totals"));
         fill(3);
         run(totals("young", rows));
         fill(3);
-
-        run(totals("old" + WAITING, rows));
-
-        long window = now() + 30;
-        assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
+        assertThat(send("POST sql", old)).isEqualTo(409);
+        assertThat(countOf("young", now() + 10)).isPositive();
     }
 
     @ParameterizedTest
@@ -104,6 +98,28 @@ class LatestOfPanesTest extends ScriptScenario {
         run(totals("young", rows));
         long window = now() + 6;
         assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
+    }
+
+    @Test
+    void readersThatAnEarlierReleaseLeftOnUnequalPanesDoNotBothGoOn() {
+        start("measurements");
+        run(totals("old", "seen"));
+        fill(2);
+        run(totals("young" + WAITING, "seen"));
+        expire();
+        long began = now();
+        rewriteCatalog(draft -> draft.changeVersion(
+                newest("young").id(),
+                version -> version.withTables(version.tables().stream()
+                        .map(use -> use.table().isOfPanes()
+                                ? TableUse.of(
+                                        use.in(version.plan()),
+                                        Table.ofShares(use.table().id(), began))
+                                : use)
+                        .toList())));
+        assertThat(newest("young").stoppedBecause()).contains("old has the same LATEST");
+        assertThat(send("POST sql", totals("young" + WAITING, "seen"))).isEqualTo(409);
+        assertThat(countOf("old")).isPositive();
     }
 
     private static String totals(String name, String rows) {

@@ -11,13 +11,13 @@ import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
 import dev.braid.results.ResultSeries;
-import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -348,7 +348,7 @@ public class MendTest extends TableScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void windowsThatLookBackBeyondATablesBaselineComeMarkedPartial(boolean replacementWaits) {
+    void noWindowThatLooksBackBeyondATablesBaselineIsGiven(boolean replacementWaits) {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
         run(70);
@@ -360,28 +360,26 @@ public class MendTest extends TableScenario {
         crashOutOfMemory(cluster.machine(new NodeId("s0-1")), old);
         await(() -> cluster.catalog().queries().getFirst().stoppedBecause() != null, 30);
         long stop = console.nextWindow();
-        if (!replacementWaits) Requests.ok(cluster, ASKED, "POST queries", text);
-        console = new Console(cluster, site("s0"), 0, "q", stop - 1, deliveries);
-        assertThat(keysAfter(150)).isEqualTo(keys);
-        assertThat(deliveries.of("q").tailMap(stop).values())
-                .anyMatch(ResultWindow::partial)
-                .allMatch(window -> window.partial() || numberIn(window) == keys);
-        assertThat(deliveries.of("q").lastEntry().getValue().partial()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            because = "Neither the table's earlier states nor their input are kept",
-            with = "the keys that windows count")
-    void andHaveTheTablesRowsAllTheSame() {
-        windowsThatLookBackBeyondATablesBaselineComeMarkedPartial(true);
-        long keys = numberIn(deliveries.of("q").lastEntry().getValue());
-        assertThat(deliveries.of("q").values().stream()
-                        .filter(ResultWindow::partial)
-                        .map(MendTest::numberIn)
-                        .distinct())
-                .as("the keys that windows count")
-                .containsExactly(keys);
+        console.close();
+        if (!replacementWaits) {
+            assertThat(send("POST queries", text)).isEqualTo(409);
+            Requests.ok(cluster, ASKED, "POST queries", query("k", DERIVED_TABLE));
+            Requests.ok(cluster, ASKED, "POST queries", text);
+        }
+        long first = newest().firstWindow();
+        assertThat(first).isGreaterThan(stop);
+        console = new Console(cluster, site("s0"), 0, "q", replacementWaits ? first : stop, deliveries);
+        run(40);
+        if (replacementWaits) {
+            var outcome = new ArrayList<String>();
+            ResultSeries feed = cluster.running(ASKED).member().results().feed("q");
+            cluster.machine(ASKED)
+                    .run(() -> feed.read(first - 1, _ -> outcome.add("given"), () -> outcome.add("gone")));
+            await(() -> !outcome.isEmpty(), 10);
+            assertThat(outcome).containsExactly("gone");
+        }
+        assertThat(keysAfter(110)).isEqualTo(keys);
+        assertThat(deliveries.of("q").tailMap(stop).values()).allMatch(window -> numberIn(window) == keys);
     }
 
     @Test

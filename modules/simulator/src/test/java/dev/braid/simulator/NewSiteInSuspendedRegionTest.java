@@ -8,7 +8,6 @@ import dev.braid.cluster.Trios;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.cluster.DrawnGeography;
-import dev.braid.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,8 +23,9 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
              {"name": "s2-3", "peer": "s2:7003", "http": "s2:8003"}]}""";
 
     @Test
-    void windowsThatHaveTheSuspendedSitesRowsSaySoAndAResumeLosesNone() {
+    void ifTheSuspensionIsForcedTheWindowsSaySoAndAResumeLosesNoRow() {
         suspendS1();
+        assertThat(send("POST sites/s1/suspend force=true", "")).isEqualTo(200);
         addS2();
         assertThat(lastWindow().keptInTables()).containsExactly("s1");
         Requests.ok(cluster, ASKED, "POST sites/s1/resume", "");
@@ -34,17 +34,16 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "The region starts again from its last checkpoints, which have the suspended site's rows",
-            with = "the keys without s1")
-    void theSuspendedSitesRowsStayOut() {
+    void otherwiseTheSiteIsRefusedAndTheSuspendedSitesRowsStayOut() {
         long keys = suspendS1();
-        addS2();
-        assertThat(numberIn(lastWindow())).as("the keys without s1").isEqualTo(keys);
+        assertThat(send("POST sites", NEW_SITE)).isEqualTo(409);
+        assertThat(cluster.catalog().topology().findSite("s2")).isNull();
+        assertThat(keysAfter(20)).isEqualTo(keys);
     }
 
     private long suspendS1() {
         startScript(query("n", REGIONAL_TABLE), PLANNER, DrawnGeography.draw(2, world.forkRandom()));
+        operatorsNode = ASKED;
         feed("s1");
         long all = fillAndExpire();
         Requests.ok(cluster, ASKED, "PUT retention", "{\"retention_s\": 86400}");

@@ -167,10 +167,11 @@ class RetiredSiteTest extends TableScenario {
         world.runFor(Duration.ofSeconds(20));
         long givenBefore = beyond.nextWindow();
         assertThat(givenBefore).isGreaterThan(Windows.of(world.millis()) - 3);
+        long madeAgain = newest().id();
         heal.run();
         Requests.ok(cluster, ASKED, "POST sites/s2/resume", "");
 
-        Predicate<Query> isNewFeed = feed -> feed.name().equals("q.r2") && feed.id() > newest().id() && feed.isOpen();
+        Predicate<Query> isNewFeed = feed -> feed.name().equals("q.r2") && feed.id() > madeAgain && feed.isOpen();
         await(() -> cluster.catalog().queries().stream().anyMatch(isNewFeed), 60);
         assertThat(cluster.catalog().queries().stream().filter(isNewFeed).map(Query::firstWindow))
                 .allSatisfy(first -> assertThat(first).isGreaterThanOrEqualTo(givenBefore));

@@ -2,8 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.simulator.check.ResultCheck;
-import dev.braid.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** However two queries came by the same LATEST, they come to see the same rows. */
+/** However two queries came by the same LATEST, they see the same rows. */
 class SameLatestTest extends ScriptScenario {
     private static final String SLIDING = """
             CREATE VIEW sliding AS SELECT THIS_SECOND() AS ts, target, COUNT(*) AS n
@@ -20,7 +21,7 @@ class SameLatestTest extends ScriptScenario {
 
     @ParameterizedTest
     @CsvSource({"seen, true", "counted, false", "counted, true"})
-    void readersMoveToTheTableOfAQueryThatStartsEarlier(String view, boolean aSiteIsRetired) {
+    void aQueryCanNotStartBeforeTheTableThatOthersRead(String view, boolean aSiteIsRetired) {
         start("measurements");
         if (aSiteIsRetired) ok("POST sites/s2/suspend", "");
         long past = now();
@@ -29,53 +30,64 @@ class SameLatestTest extends ScriptScenario {
         fill(1);
         long few = countOf("young");
 
-        ok("POST queries?from=" + past, counting("old", latest(view)));
-
-        long window = now() + 15;
-        assertThat(countOf("young", window)).isGreaterThan(few).isEqualTo(countOf("old", window));
+        assertThat(send("POST queries from=" + past, counting("old", latest(view))))
+                .isEqualTo(409);
+        long began = newest("young").firstWindow();
+        ok("POST queries?from=" + began, counting("old", latest(view)));
+        for (long window : List.of(began, began + 2, now() + 15))
+            assertThat(countOf("young", window)).isEqualTo(countOf("old", window));
+        assertThat(countOf("old")).isPositive().isEqualTo(few);
         assertThatNoVersionFollows();
         new ResultCheck(cluster, sources, deliveries).run();
     }
 
-    @Test
-    @ExpectedToFail(
-            because = "The younger table's windows had been given before the older one was asked for",
-            with = "a window from before the move")
-    void theyAgreeBeforeTheMoveToo() {
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aReaderThatWaitsBeginsWithTheTableAndAgreesInEveryWindow(String table) {
         start("measurements");
-        long past = now();
-        fill(1);
-        run(counting("young", TABLE));
-        long window = now() + 2;
-        long given = countOf("young", window);
-
-        ok("POST queries?from=" + past, counting("old", TABLE));
-
-        assertThat(countOf("old", window)).as("a window from before the move").isEqualTo(given);
+        fill(2);
+        run(counting("young", table));
+        fill(2);
+        run(counting("report WITH (allowed_lateness = '20 s')", table));
+        long began = newest("young").firstWindow();
+        assertThat(newest("report").firstWindow()).isEqualTo(began);
+        for (long window = began; window < began + 8; window++)
+            assertThat(countOf("report", window)).isEqualTo(countOf("young", window));
+        assertThat(countOf("report")).isPositive();
+        assertThatNoVersionFollows();
     }
 
     @Test
-    void aLiveReaderReplaysAnOlderTableBeforeItMoves() {
-        start("measurements");
+    void soDoThoseOfAClustersFirstScript() {
+        startScript(
+                counting("q", DERIVED_TABLE) + counting("report WITH (allowed_lateness = '20 s')", DERIVED_TABLE),
+                PLANNER);
         fill(2);
-        world.runFor(Duration.ofSeconds(200));
-        run(counting("q", DERIVED_TABLE));
-        long young = newest().id();
+        long window = now();
+        assertThat(countOf("report", window)).isPositive().isEqualTo(countOf("q", window));
+        assertThatNoVersionFollows();
+    }
 
-        run(counting("report WITH (allowed_lateness = '210 s')", DERIVED_TABLE));
-
-        assertThat(world.runUntil(() -> newest().id() > young, Duration.ofSeconds(60)))
-                .isTrue();
-        assertThat(newest().firstWindow()).isGreaterThan(now() + 15);
-        for (int second = 0; second < 40; second++) keysAfter(1);
-        assertThat(keysAfter(1)).isPositive().isEqualTo(keysFromAllInput());
+    @Test
+    void aReaderThatAnEarlierReleaseLeftOnAYoungerTableTakesTheOlder() {
+        start(DERIVED_TABLE);
+        fill(2);
+        run(counting("apart", DERIVED_TABLE));
+        long young = now();
+        rewriteCatalog(draft -> draft.changeVersion(newest("apart").id(), version -> {
+            TableUse use = version.tables().getFirst();
+            return version.withTables(List.of(
+                    TableUse.of(use.in(version.plan()), new Table(use.table().id(), young, young, null))));
+        }));
+        assertThat(countOf("apart")).isPositive().isEqualTo(countOf("q"));
+        assertThatNoVersionFollows();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {TABLE, DERIVED_TABLE})
-    void readersOfATableThatIsBuiltOnOneThatMovesComeToAgree(String inner) {
+    void readersOfATableThatIsBuiltOnAnotherAgree(String inner) {
         String outer = "LATEST((SELECT ts, target, (SELECT COUNT(*) FROM " + inner
-                + ") AS known FROM counted), DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE known > 30";
+                + ") AS known FROM counted), DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE known > 3";
         start("measurements");
         long past = now();
         fill(4);
@@ -84,7 +96,7 @@ class SameLatestTest extends ScriptScenario {
         fill(1);
         world.runFor(Duration.ofSeconds(80));
 
-        ok("POST queries?from=" + past, counting("old", inner));
+        assertThat(send("POST queries from=" + past, counting("old", inner))).isEqualTo(409);
         world.runFor(Duration.ofSeconds(30));
         run(counting("report WITH (allowed_lateness = '3 s')", outer));
 
@@ -131,7 +143,10 @@ class SameLatestTest extends ScriptScenario {
 
         run(beginsTheTable ? both : one);
         fill(1);
-        run(beginsTheTable ? one : both);
+        if (send("POST sql", beginsTheTable ? one : both) == 409) {
+            world.runFor(Duration.ofSeconds(150));
+            run(both);
+        }
 
         long window = now() + 70;
         assertThat(countOf("two", window)).isPositive().isEqualTo(countOf("single", window));
@@ -189,7 +204,7 @@ class SameLatestTest extends ScriptScenario {
     @CsvSource(delimiter = '|', textBlock = """
             (SELECT ts, rtt_us FROM measurements %s), DESCRIPTOR(ts), DESCRIPTOR()                                                 | m        | WHERE rtt_us > 0
             (SELECT ts, 1 AS k FROM measurements %s), DESCRIPTOR(ts), DESCRIPTOR(k)                                                | m        | WHERE rtt_us > 0
-            (SELECT m.ts, %s AS k FROM measurements m JOIN route_changes r ON rtt_us = origin_as), DESCRIPTOR(ts), DESCRIPTOR(k) | m.rtt_us | r.origin_as
+            (SELECT m.ts, %s AS k FROM measurements m LEFT JOIN route_changes r ON rtt_us = origin_as), DESCRIPTOR(ts), DESCRIPTOR(k) | m.rtt_us | r.origin_as
             """)
     void norIsATableEmptiedWhoseKeySaysLittleOfItsRows(String arguments, String before, String after) {
         start("LATEST(" + arguments.formatted(before) + ")");

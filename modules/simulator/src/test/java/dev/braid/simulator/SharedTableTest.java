@@ -93,18 +93,20 @@ class SharedTableTest extends TableScenario {
     }
 
     @Test
-    void aQueryThatStartsBeforeTheTableBringsItsEarlierRowsToEveryReader() {
+    void aQueryThatStartsInThePastBringsItsEarlierRowsToEveryLaterReader() {
         start("measurements");
         long before = Windows.of(world.millis());
         fill();
         keysAfter(3);
         create("young", TABLE);
         assertThat(keysOf("young", 5)).isZero();
+        String old = query("n", TABLE).replace(" q ", " old ");
+        assertThat(send("POST queries from=" + before, old)).isEqualTo(409);
+        assertThat(send("DELETE queries/young", "")).isEqualTo(200);
+        assertThat(send("POST queries from=" + before, old)).isEqualTo(200);
+        create("later", TABLE);
 
-        assertThat(send("POST queries from=" + before, query("n", TABLE).replace(" q ", " old ")))
-                .isEqualTo(200);
-
-        assertThat(keysOf("young", 15)).isEqualTo(keysFromAllInput("old")).isPositive();
+        assertThat(keysOf("later", 15)).isEqualTo(keysFromAllInput("old")).isPositive();
         new ResultCheck(cluster, sources, deliveries).run();
     }
 

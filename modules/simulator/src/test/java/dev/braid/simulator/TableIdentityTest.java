@@ -72,7 +72,7 @@ class TableIdentityTest extends TableScenario {
                 "measurements",
                 "everything",
                 "measurements UNION ALL SELECT * FROM measurements WHERE rtt_us IS NULL",
-                "measurements WHERE target IN (SELECT target FROM counted)"
+                "(SELECT m.* FROM measurements m LEFT JOIN counted c ON m.target = c.target)"
             })
     void soIsTheSameScriptOnceItWouldPickUpAnAddedColumn(String rows) {
         String table = rows.equals("measurements") ? rows : "t";

@@ -45,6 +45,7 @@ final class Declarations {
     private final Budget budget = new Budget();
     private final QueryPlans queryPlans = new QueryPlans();
     private final Namespace names;
+    private final ReadableQueries readable;
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
     private final Map<String, TableDefinition> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -54,12 +55,17 @@ final class Declarations {
     private final Predicate<Planner.DeclaredQuery> exists;
     private int conditions;
 
-    Declarations(boolean ofEarlierRelease) {
-        this(ofEarlierRelease, TimeBounds.ANY_START, _ -> true);
+    Declarations(Map<String, Planner.Results> queries, boolean ofEarlierRelease) {
+        this(queries, ofEarlierRelease, TimeBounds.ANY_START, _ -> true);
     }
 
     /** See {@link Planner#planStartingAt}. */
-    Declarations(boolean ofEarlierRelease, long startMillis, Predicate<Planner.DeclaredQuery> exists) {
+    Declarations(
+            Map<String, Planner.Results> queries,
+            boolean ofEarlierRelease,
+            long startMillis,
+            Predicate<Planner.DeclaredQuery> exists) {
+        readable = new ReadableQueries(queries);
         this.exists = exists;
         this.startMillis = startMillis;
         names = new Namespace(ofEarlierRelease);
@@ -160,16 +166,19 @@ final class Declarations {
             }
             case Statement.Query(var asked, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
-                QueryOptions options = asked.withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
+                QueryOptions options = readable.optionsOf(query.rel(), asked, statement)
+                        .withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
                 Planner.DeclaredQuery declared = queryPlans.declare(
                         statement,
                         query,
                         rel -> plan(query, rel, select, rankingMode).with(options));
                 if (!exists.test(declared)) TimeBounds.check(query.rel(), select.at(), startMillis);
+                readable.add(declared);
                 return declared;
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
+                ReadableQueries.checkView(view.rel(), statement);
                 // A mistake is reported now, while its position is one in the script at hand.
                 Costs.check(Optimizer.optimize(view.rel()));
                 names.relations().put(name, view);
@@ -303,7 +312,7 @@ final class Declarations {
     }
 
     private Relation bind(Statement.Select select) {
-        Relation relation = QueryBinder.bind(select, names);
+        Relation relation = QueryBinder.bind(select, readable.addedTo(names, byName::containsKey));
         var columns = new ArrayList<String>();
         var seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (String name : relation.names()) {

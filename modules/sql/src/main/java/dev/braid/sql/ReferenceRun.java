@@ -3,6 +3,7 @@ package dev.braid.sql;
 import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
@@ -14,6 +15,7 @@ import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.ResultInput;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
@@ -42,6 +44,22 @@ public final class ReferenceRun {
     public record Input(String site, String region, String stream, List<Batch> batches, List<LateRows> arrivals) {
         public Input(String site, String region, String stream, List<Batch> batches) {
             this(site, region, stream, batches, List.of());
+        }
+
+        /** A query's result, for one stage that reads it. */
+        public static Input of(ResultInput read, long window, Schema columns, byte[] rowsJson) {
+            return new Input(
+                    String.valueOf(read.stage()),
+                    "",
+                    ResultInput.streamOf(read.query()),
+                    read.batchesOf(window, columns, rowsJson));
+        }
+
+        private boolean isFor(int index, Stage stage) {
+            return stream.equals(stage.stream())
+                    && (stage.queryRead() == null
+                            ? stage.reach().includes(region, site)
+                            : site.equals(String.valueOf(index)));
         }
     }
 
@@ -228,10 +246,9 @@ public final class ReferenceRun {
         Stage stage = plan.stages().get(index);
         var made = new ArrayList<Output>();
         for (Input input : inputs) {
-            if (!regions.contains(input.region()))
+            if (!input.isFor(index, stage)) continue;
+            if (stage.queryRead() == null && !regions.contains(input.region()))
                 throw new IllegalArgumentException("unknown region " + input.region());
-            if (!input.stream().equals(stage.stream()) || !stage.reach().includes(input.region(), input.site()))
-                continue;
             SiteRunner runner = siteRunners.computeIfAbsent(
                     List.of(index, input.region(), input.site()),
                     _ -> query.siteRunner(index, input.region(), input.site()));

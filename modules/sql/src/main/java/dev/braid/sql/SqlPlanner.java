@@ -17,6 +17,21 @@ import java.util.regex.Pattern;
 
 /** Plans SQL scripts. Calcite is loaded when the first {@code SELECT} is met. */
 public final class SqlPlanner implements Planner {
+    private final Map<String, Results> queries;
+
+    public SqlPlanner() {
+        this(Map.of());
+    }
+
+    private SqlPlanner(Map<String, Results> queries) {
+        this.queries = queries;
+    }
+
+    @Override
+    public Planner reading(Map<String, Results> existing) {
+        return new SqlPlanner(Map.copyOf(existing));
+    }
+
     @Override
     public List<Outline> outline(String script) {
         return Outlines.of(script);
@@ -32,7 +47,7 @@ public final class SqlPlanner implements Planner {
             List<String> earlier, String script, long startMillis, Predicate<DeclaredQuery> exists) {
         List<Statement> statements = Script.parse(script);
         Misreadings.check(script);
-        return plan(new Declarations(false, startMillis, exists), earlier, statements);
+        return plan(new Declarations(queries, false, startMillis, exists), earlier, statements);
     }
 
     @Override
@@ -42,7 +57,7 @@ public final class SqlPlanner implements Planner {
         List<Statement> needed = Outline.neededByChanges(outline(script)).stream()
                 .mapToObj(all::get)
                 .toList();
-        return plan(new Declarations(false), earlier, needed).stream()
+        return plan(new Declarations(queries, false), earlier, needed).stream()
                 .filter(DeclaredChange.class::isInstance)
                 .map(DeclaredChange.class::cast)
                 .toList();
@@ -50,7 +65,7 @@ public final class SqlPlanner implements Planner {
 
     @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
-        return plan(new Declarations(true), earlier, Script.parse(script));
+        return plan(new Declarations(queries, true), earlier, Script.parse(script));
     }
 
     private static List<Declaration> plan(Declarations declarations, List<String> earlier, List<Statement> statements) {

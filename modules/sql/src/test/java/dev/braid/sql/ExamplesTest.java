@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class ExamplesTest {
     private static final long FIRST = 1_800_000_000L;
     private static final Map<String, QueryPlan> PLANS =
-            Examples.plans(Stream.of("incidents", "loss-by-origin", "silent-probes")
+            Examples.plans(Stream.of("incidents", "lasting-incidents", "loss-by-origin", "silent-probes")
                     .map(Examples::script)
                     .collect(Collectors.joining()));
     private static final BatchParser MEASUREMENTS =

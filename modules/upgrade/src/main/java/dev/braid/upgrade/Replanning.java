@@ -72,7 +72,7 @@ final class Replanning {
     }
 
     private void plan(Query query) {
-        switch (StoredText.plan(planner, outliner, stored.definitions(), query)) {
+        switch (StoredText.plan(planner.reading(stored.results()), outliner, stored.definitions(), query)) {
             case StoredText.Wrong(String reason) -> stops.put(query.name(), reason);
             case StoredText.Planned(QueryPlan plan, int place, boolean isAsStored) -> {
                 draft.definitions = draft.definitions

@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -68,7 +70,8 @@ final class BackupSql {
 
     private final JsonNode backup;
     private final ClusterState state;
-    private final Planner planner;
+    private final Map<String, Planner.Results> results;
+    private Planner planner;
     private final Outliner outliner;
     private final Set<String> clashing = new HashSet<>();
 
@@ -76,6 +79,7 @@ final class BackupSql {
         this.backup = backup;
         this.state = state;
         this.planner = planner;
+        results = new HashMap<>(state.results());
         this.outliner = outliner;
         saved = new Definitions(
                 ApiJson.texts(backup, "definitions").stream()
@@ -87,7 +91,7 @@ final class BackupSql {
             else if (isStanding(place) && isTable(place)) compareTable(place);
         for (int place = 0; place < saved.all().size(); place++)
             if (isStanding(place) && !isStream(place) && !isTable(place)) compareName(place);
-        for (JsonNode query : ApiJson.items(backup, "queries")) compareQuery(query);
+        compareQueries(ApiJson.items(backup, "queries"));
         shared = sharedStart();
         needed.clear(0, shared);
     }
@@ -247,6 +251,22 @@ final class BackupSql {
         return true;
     }
 
+    /** A query that reads others plans only once those have, so the ones that fail get further turns. */
+    private void compareQueries(List<JsonNode> all) {
+        var mistakes = new ArrayList<String>();
+        var failed = new ArrayList<JsonNode>();
+        for (JsonNode query : all)
+            try {
+                planner = planner.reading(results);
+                compareQuery(query);
+            } catch (SqlException mistake) {
+                failed.add(query);
+                mistakes.add(ApiJson.text(query, "name") + " was not restored: " + mistake.getMessage());
+            }
+        if (failed.size() < all.size()) compareQueries(failed);
+        else problems.addAll(mistakes);
+    }
+
     private void compareQuery(JsonNode query) {
         String name = ApiJson.text(query, "name");
         String sql = ApiJson.text(query, "sql");
@@ -261,32 +281,27 @@ final class BackupSql {
             problems.add(name + " was not restored, since " + clash);
             return;
         }
-        try {
-            List<Outline> outlines = planner.outline(sql);
-            if (outlines.size() != 1
-                    || outlines.getFirst().kind() != Outline.Kind.QUERY
-                    || !outlines.getFirst().name().equals(name))
-                throw new Refusal(400, "the backup's SQL for " + name + " is not that query");
-            Collection<String> names = outlines.getFirst().mentions();
-            int place =
-                    Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size());
-            Guess guess = query.has("planned_on")
-                    ? new Guess(planAsBefore(sql, names, place, plan), true)
-                    : guess(sql, names, plan);
-            Planned planned = guess.planned();
-            if (!need(name, saved.reached(names, planned.place(), outliner))) return;
-            queries.add(planned);
-            if (!plan.isEmpty() && !hasFingerprint(planned, plan))
-                problems.add(
-                        name
-                                + " may give other rows than it did, since this release plans it differently; see the changelog");
-            else if (!guess.isSure())
-                problems.add(name
-                        + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
-                        + " say whether before or after it was made. It now reads the newest that fits");
-        } catch (SqlException mistake) {
-            problems.add(name + " was not restored: " + mistake.getMessage());
-        }
+        List<Outline> outlines = planner.outline(sql);
+        if (outlines.size() != 1
+                || outlines.getFirst().kind() != Outline.Kind.QUERY
+                || !outlines.getFirst().name().equals(name))
+            throw new Refusal(400, "the backup's SQL for " + name + " is not that query");
+        Collection<String> names = outlines.getFirst().mentions();
+        int place = Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size());
+        Guess guess = query.has("planned_on")
+                ? new Guess(planAsBefore(sql, names, place, plan), true)
+                : guess(sql, names, plan);
+        Planned planned = guess.planned();
+        if (!need(name, saved.reached(names, planned.place(), outliner))) return;
+        queries.add(planned);
+        results.put(name, Planner.Results.of(planned.query().plan()));
+        if (!plan.isEmpty() && !hasFingerprint(planned, plan))
+            problems.add(name
+                    + " may give other rows than it did, since this release plans it differently; see the changelog");
+        else if (!guess.isSure())
+            problems.add(name
+                    + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
+                    + " say whether before or after it was made. It now reads the newest that fits");
     }
 
     /** A query of 0.3 that a restore has brought back keeps its meaning in later backups too. */

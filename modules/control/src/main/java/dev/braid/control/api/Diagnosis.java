@@ -16,6 +16,7 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.CheckpointHolders;
+import dev.braid.operators.plan.QueryGraph;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ final class Diagnosis {
     private final ClusterState state;
     private final ClusterView view;
     private final Observations seen;
+    private final QueryGraph graph;
     private final List<Query> running;
     private final List<Problem> problems = new ArrayList<>();
 
@@ -68,7 +70,10 @@ final class Diagnosis {
         state = context.state();
         view = context.view();
         seen = new Observations(context);
-        running = state.running();
+        graph = state.queryGraph();
+        running = state.running().stream()
+                .sorted(Comparator.comparing(Query::name, graph.inputsFirst()))
+                .toList();
     }
 
     List<Problem> problems() {
@@ -471,6 +476,16 @@ final class Diagnosis {
 
     private void add(
             String code, String problem, long sinceMillis, String affects, String advice, List<String> holdsUp) {
-        problems.add(new Problem(new Warning(code, problem, sinceMillis, affects, advice), holdsUp));
+        List<String> readers = graph.above(holdsUp).stream()
+                .filter(name -> !holdsUp.contains(name))
+                .toList();
+        problems.add(new Problem(
+                new Warning(
+                        code,
+                        problem,
+                        sinceMillis,
+                        affects + (readers.isEmpty() ? "" : ". That also holds up " + some(readers)),
+                        advice),
+                Stream.concat(holdsUp.stream(), readers.stream()).toList()));
     }
 }

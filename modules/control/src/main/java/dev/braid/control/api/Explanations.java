@@ -233,7 +233,13 @@ final class Explanations {
                         topology, query, edge, consumer.partition().zone())) {
                     var near = new HashMap<KeyRange, Boolean>();
                     if (query.plan().stages().get(edge.from()).scope() == Stage.Scope.SITE)
-                        near.put(KeyRange.ALL, topology.placeOf(zone).region().equals(region));
+                        near.put(
+                                KeyRange.ALL,
+                                zone.equals(Zones.RESULTS)
+                                        ? topology.sites().stream()
+                                                .anyMatch(site -> site.consoles()
+                                                        && site.region().equals(region))
+                                        : topology.placeOf(zone).region().equals(region));
                     for (Replica producer : trial.replicas())
                         if (producer.serving()
                                 && producer.partition().stage() == edge.from()

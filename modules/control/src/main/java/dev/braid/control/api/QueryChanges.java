@@ -18,6 +18,7 @@ import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.PlannedScript;
+import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.lifecycle.Reruns;
 import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.placer.Sizing;
@@ -178,6 +179,7 @@ final class QueryChanges {
                     if (query.isRegionalFeed())
                         throw new Refusal(
                                 409, name + " is a regional feed, and goes with its query's `regional_feeds`");
+                    new Readers(context.view(), context.state()).checkMayDrop(draft, name);
                     draft.sliceOrders.removeIf(order -> order.query().equals(name));
                     Handovers.drop(context.state(), draft, query);
                 },

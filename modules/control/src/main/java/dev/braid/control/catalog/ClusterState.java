@@ -10,11 +10,14 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryGraph;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -74,6 +77,20 @@ public record ClusterState(
         return newest.values().stream()
                 .filter(query -> query.isOpen() || query.stoppedBecause() != null)
                 .toList();
+    }
+
+    /** What a new text may read of each query that exists. */
+    public Map<String, Planner.Results> results() {
+        return existingQueries().stream()
+                .filter(query -> !query.isRegionalFeed())
+                .collect(Collectors.toMap(Query::name, query -> Planner.Results.of(query.plan())));
+    }
+
+    /** Of the versions that run. */
+    public QueryGraph queryGraph() {
+        var graph = new QueryGraph();
+        for (Query query : running()) graph.add(query.name(), query.plan());
+        return graph;
     }
 
     /** The versions that still have replicas, or should have. */

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
+import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
@@ -18,11 +19,14 @@ import dev.braid.control.placement.WorkingPlacement;
 import dev.braid.control.table.TableChoice;
 import dev.braid.control.table.TableCreation;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryGraph;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 
 /** A cluster file's scripts, planned and placed: all of the first version that takes time to work out. */
 public final class InitialCatalog {
@@ -69,7 +73,7 @@ public final class InitialCatalog {
                 draft.definitions = draft.definitions.binding(
                         Definitions.key(query.sql(), query.plan()),
                         draft.definitions.all().size());
-                long first = firstWindow - query.plan().latenessWindows();
+                long first = firstWindow - headStart(query.plan());
                 draft.keepInput(query.plan(), first);
                 draft.queries.add(TableChoice.withEmptyTables(
                                 draft,
@@ -90,15 +94,30 @@ public final class InitialCatalog {
         return draft.toState();
     }
 
+    /** A query that waits begins so much earlier, unless it reads results. Those that fill tables begin together, since a table has one first window. */
+    private long headStart(QueryPlan plan) {
+        long windows = plan.queriesRead().isEmpty() ? plan.latenessWindows() : 0;
+        if (TableChoice.fillsATable(plan))
+            for (Planner.Declaration declaration : declarations)
+                if (declaration instanceof Planner.DeclaredQuery other && TableChoice.fillsATable(other.plan()))
+                    windows = Math.min(
+                            windows,
+                            other.plan().queriesRead().isEmpty() ? other.plan().latenessWindows() : 0);
+
+        return windows;
+    }
+
     private static List<Planner.Declaration> declare(
             ClusterFile file, Planner planner, Outliner outliner, NodeId placer, long nowMillis) {
         var declarations = new ArrayList<Planner.Declaration>();
         Draft defined = Draft.first(file.topology(), List.of(), placer, 0);
         var queries = new HashMap<String, Planner.Declaration>();
+        var plans = new TreeMap<String, QueryPlan>();
+        var results = new HashMap<String, Planner.Results>();
         for (ClusterFile.Script script : file.scripts()) {
             try {
-                for (Planner.Declaration declaration :
-                        planner.planStartingAt(defined.definitions.texts(), script.text(), nowMillis, _ -> false)) {
+                for (Planner.Declaration declaration : planner.reading(results)
+                        .planStartingAt(defined.definitions.texts(), script.text(), nowMillis, _ -> false)) {
                     declarations.add(declaration);
                     if (declaration instanceof Planner.DeclaredChange || declaration instanceof Planner.Dropped)
                         throw new MalformedException(
@@ -109,15 +128,24 @@ public final class InitialCatalog {
                         defined.define(declaration, outliner);
                     } else if (RegionalFeeds.problemWith(query) instanceof String problem)
                         throw new MalformedException(script.name() + ": " + problem);
+                    else if (TableChoice.problemWithTables(query.name(), query.plan(), _ -> true)
+                            instanceof String problem) throw new MalformedException(script.name() + ": " + problem);
                     else if (queries.containsKey(query.name()) && !query.replace())
                         throw new MalformedException(
                                 script.name() + ": the query " + query.name() + " is declared twice");
-                    else declarations.remove(queries.put(query.name(), query));
+                    else if (Readers.problemWithSites(file.topology(), query.name(), query.plan())
+                            instanceof String problem) throw new MalformedException(script.name() + ": " + problem);
+                    else {
+                        declarations.remove(queries.put(query.name(), query));
+                        plans.put(query.name(), query.plan());
+                        results.put(query.name(), Planner.Results.of(query.plan()));
+                    }
                 }
             } catch (SqlException mistake) {
                 throw new MalformedException(script.name() + ", " + mistake.getMessage());
             }
         }
+        if (QueryGraph.problemAmong(plans) instanceof String problem) throw new MalformedException(problem);
         return declarations;
     }
 }

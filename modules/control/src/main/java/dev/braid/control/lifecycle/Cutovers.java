@@ -72,10 +72,21 @@ final class Cutovers {
 
     /** Whether one of a version's trios obeys the hold, so that no node can finish a window past the present. */
     boolean isStarved(ClusterState state, Query version, Handover handover) {
+        if (starvesALoneNode(state, version, node -> hasHeard(node, handover))) return true;
         return state.sourcesOf(version).stream()
                 .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
                         && trio.members().stream()
                                 .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    /** Whether a version reads results, and at most one node fails to obey. That one takes them only from others: see {@link Dataflow}. */
+    private static boolean starvesALoneNode(ClusterState state, Query version, Predicate<NodeId> obeys) {
+        List<Node> nodes = state.topology().nodes();
+        return !version.plan().queriesRead().isEmpty()
+                && nodes.stream().filter(node -> !obeys.test(node.id())).count() <= 1
+                && nodes.stream()
+                        .anyMatch(node -> obeys.test(node.id())
+                                && state.topology().siteOf(node.id()).consoles());
     }
 
     boolean someConsoleIsSilent(ClusterState state) {
@@ -96,6 +107,7 @@ final class Cutovers {
     /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */
     boolean canConfirmAhead(ClusterState state, Query query) {
         return state.sourcesOf(query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
+                || starvesALoneNode(state, query, view::isUp)
                 || state.topology().sites().stream()
                         .filter(Site::consoles)
                         .flatMap(site -> site.nodes().stream())

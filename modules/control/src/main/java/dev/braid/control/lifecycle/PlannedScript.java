@@ -17,7 +17,7 @@ public record PlannedScript(String sql, Definitions basis, Outliner outliner, Li
         Definitions basis = state.definitions();
         List<String> used = basis.usedBy(planner.outline(sql), outliner);
         List<Planner.Declaration> declarations =
-                planner.planStartingAt(used, sql, startMillis, query -> exists(state, query));
+                planner.reading(state.results()).planStartingAt(used, sql, startMillis, query -> exists(state, query));
         declarations.forEach(declaration -> outliner.of(declaration.sql()));
         return new PlannedScript(sql, basis, outliner, declarations);
     }

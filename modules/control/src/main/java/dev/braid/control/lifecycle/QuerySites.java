@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
@@ -75,28 +76,22 @@ public final class QuerySites {
         absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
         List<String> wanted = draft.triosFor(query.plan(), absent);
         if (wanted.isEmpty()) return;
-        TableChoice.Start moved =
-                new TableChoice(view, state, draft, query).withOlderTable(Math.max(ready, query.firstWindow()));
+
         boolean outdated = !wanted.equals(query.trios())
                 || missesAStream(state, query, wanted)
                 || omitsASuspendedSite(state, query)
                 || !query.triosLackingAt(Math.max(ready, query.firstWindow()))
                         .equals(query.triosLackingAt(query.firstWindow()))
                 || query.hasThirdSite() != draft.hasThirdSiteFor(query)
-                || moved != null;
-        long replay = moved == null || !wanted.equals(query.trios())
-                ? 0
-                : ReplayedPast.windowsToReplay(ready
-                        - Math.max(moved.replayFromWindow(), state.catalog().firstInput()));
+                || new TableChoice(view, state, draft, query, query).canRejoin();
         if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
-            renewAhead(state, draft, query.leavingOut(silent), List.of(), replay);
+            renewAhead(state, draft, query.leavingOut(silent), List.of());
         else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
     }
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
-    private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits, long replayWindows) {
-        long ready =
-                view.ahead(state.chain(query.name()), leadOf(query) + replayWindows + handovers.extraLeadWindows());
+    private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
+        long ready = view.ahead(state.chain(query.name()), leadOf(query) + handovers.extraLeadWindows());
         long end = Math.max(ready, query.firstWindow());
         Handovers.begin(
                 state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
@@ -257,9 +252,10 @@ public final class QuerySites {
         List<String> newcomers = newcomers(view, draft);
         List<Query> readers = draft.readersOf(newcomers);
         if (unconfirmable(state, draft, newcomers) != null
+                || returningRows(view, state, draft, newcomers) != null
                 || !readers.stream().allMatch(query -> handovers.mayPlan(state, query, newcomers))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()), view::livesOf);
-        for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers, 0);
+        for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 
     /** A reader of these trios whose consoles could not be told that it counts them, if there is one. */
@@ -294,6 +290,26 @@ public final class QuerySites {
                     + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
                     + site.name()
                     + ". If those sites are retired, switch their consoles off with `braid site add SITE --force`, or drop the query";
+        return returningRows(view, state, draft, shut);
+    }
+
+    /** Why these trios can't count: their region's part of a table would come back with the rows of a site that stays suspended. Null if they can. */
+    public static @Nullable String returningRows(
+            ClusterView view, ClusterState state, Draft draft, List<String> trios) {
+        for (Query query : draft.readersOf(trios)) {
+            if (!query.hasUnboundedHistory() || query.leftOutSites().isEmpty()) continue;
+            var counted = new TreeSet<>(query.trios());
+            counted.addAll(trios);
+            counted.retainAll(Zones.trios(draft.topology, query.plan()));
+            long window = Math.max(view.present(query.plan()), query.firstWindow());
+            if (new TableChoice(view, draft.asChanged(state), draft, query, query)
+                                    .to(query.plan(), List.copyOf(counted), window, query.inputFromWindow())
+                            instanceof TableChoice.Obstacle obstacle
+                    && !obstacle.keptSites().isEmpty())
+                return "the earlier rows of " + String.join(", ", obstacle.keptSites())
+                        + " would count again in a table of " + query.name()
+                        + ", though that is suspended; resume it too, or suspend it with --force if the table may keep them";
+        }
         return null;
     }
 

@@ -29,6 +29,11 @@ final class Replacements {
                     503,
                     "the consoles at " + String.join(", ", silent)
                             + " can't be told of the change, and might go on with the old query; wait, or suspend the site");
+        if (state.sourcesOf(old).isEmpty() && !judge.canConfirmAhead(state, old))
+            throw new Refusal(
+                    503,
+                    old.name()
+                            + " reads only other queries, so nothing would stop the silent console nodes from going on with its old text; wait for them, or drop the query and create it anew");
         Handover handover = replacement(state, draft, old, sql, plan, 0);
         Handovers.begin(state, draft, handover);
         if (handover.urgent() || !(handover.successor() instanceof Query successor)) return;

@@ -53,11 +53,6 @@ public final class ReplayedPast {
                 + (hasNewPanes(old, plan) ? all / SUMMING_SPEED : 0);
     }
 
-    /** How long a version takes to compute so many windows again. */
-    static long windowsToReplay(long past) {
-        return (long) ((double) Math.max(0, past) / REPLAY_SPEED);
-    }
-
     private static boolean hasNewPanes(Query old, QueryPlan plan) {
         return StageTable.all(plan).stream()
                 .filter(StageTable::isOfPanes)

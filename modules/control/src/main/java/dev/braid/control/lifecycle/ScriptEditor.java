@@ -49,8 +49,10 @@ public final class ScriptEditor {
                 Planner.Declaration declaration = script.declarations().get(index);
                 RelationNames.checkIsFree(draft, declaration);
                 switch (declaration) {
-                    case Planner.DeclaredQuery query ->
+                    case Planner.DeclaredQuery query -> {
+                        checkNewTables(draft, query);
                         declareQuery(draft, query, draft.definitions.all().size(), from);
+                    }
                     case Planner.DeclaredTable table ->
                         TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view);
                     case Planner.DeclaredStream _, Planner.DeclaredName _ ->
@@ -62,6 +64,15 @@ public final class ScriptEditor {
                 }
             }
         });
+    }
+
+    /** A restore is spared this, so that every backup can be brought back. */
+    private void checkNewTables(Draft draft, Planner.DeclaredQuery declared) {
+        Query old = state.newest(declared.name());
+        boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
+        if (new TableChoice(view, state, draft, exists ? old : null)
+                        .problemWithNewTables(declared.name(), declared.plan())
+                instanceof String problem) throw new Refusal(422, problem);
     }
 
     /** Declares something that was planned on the basis, drops the definitions that nothing needs now, and checks the limits. */
@@ -168,6 +179,8 @@ public final class ScriptEditor {
                     name + " has a retention and the new text has none, which would delete its history;"
                             + " give it one, however short");
         QueryPlan plan = declared.plan();
+
+        new Readers(view, state).check(draft, name, plan);
         if (old != null && old.isOpen()) {
             new Replacements(view).replace(state, draft, old, declared.sql(), plan);
         } else
@@ -197,6 +210,8 @@ public final class ScriptEditor {
                     name + " has an allowed lateness, so it can't start before window " + waitsFrom
                             + ": the release that saved the earlier rows did not note when late ones came. One-off SQL counts them all");
         oldest = Math.max(oldest, waitsFrom);
+        long results = new Readers(view, state).keptFrom(draft, plan);
+        oldest = Math.max(oldest, results);
         // With an allowed lateness it begins that far back, so that it gives windows at once.
         long first = from.orElse(Math.min(Math.max(view.present(plan), oldest), Windows.of(view.millis())));
         long inHistory = state.catalog().oldestHistory(Windows.of(view.millis()), plan);
@@ -204,7 +219,9 @@ public final class ScriptEditor {
             throw new Refusal(
                     422,
                     "the oldest window that " + name + " can start from is " + Math.min(oldest, inHistory)
-                            + (plan.readsKeyedTable() ? ", since a table with a primary key has no longer past" : ""));
+                            + (plan.readsKeyedTable()
+                                    ? ", since a table with a primary key has no longer past"
+                                    : oldest == results ? ", since the results that it reads begin there" : ""));
         boolean startsInHistory = from.isPresent() && first < oldest;
         if (stopped != null && stopped.endWindow() < stopped.lineage().createdWindow())
             oldest = Math.min(oldest, inHistory);
@@ -216,12 +233,11 @@ public final class ScriptEditor {
         var tables = new TableChoice(view, state, draft, stopped);
         long wish = first;
         if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), wish);
-        if (stopped != null && stopped.reach() == wish && wish < first) {
-            TableChoice.Start gap =
-                    tables.withStandIns(plan, wish, ReplayedPast.inputFrom(view, state, stopped, plan, wish));
-            Query filler = draft.newVersion(name, declared.sql(), gap.plan(), wish, gap.inputFromWindow());
-            gap.add(draft, draft.succeeding(stopped, filler).endingAt(first, null));
-        }
+        if (stopped != null && stopped.reach() == wish && wish < first)
+            throw new Refusal(
+                    409,
+                    name + " must go on at window " + wish + ", and this text can begin only at " + first
+                            + ", since it looks back on a LATEST table further than that is kept; mend it with a text that looks back less and then replace that, or drop it first");
         long inputFrom = stopped == null ? first : ReplayedPast.inputFrom(view, state, stopped, plan, first);
         TableChoice.Start start =
                 tables.to(plan, draft.triosFor(plan), first, inputFrom).orRefuse();

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.QueryLife.Event;
+import dev.braid.control.table.TableChoice;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -59,6 +60,24 @@ public final class Stops {
             else if (state.findQuery(id) instanceof Query version && draft.queries.contains(version))
                 stop(state, draft, version, failure.reason());
         });
+    }
+
+    /** Notes the queries that can't be right, for what the catalog says of others. */
+    public void review(ClusterState state, Draft draft) {
+        for (Query query : state.catalog().queries()) {
+            if (!query.isOpen() || query.isRegionalFeed() || state.findHandover(query.name()) != null) continue;
+            // Were it to wait, every site would keep its input for as long.
+            if (Readers.endedInputOf(state, query) instanceof String input)
+                note(
+                        state,
+                        draft,
+                        query.id(),
+                        "it reads " + input
+                                + ", which was stopped. Mend that, and then replace this query by its own text.");
+            var tables = new TableChoice(view, state, draft, query, query);
+            if (tables.whyApart() instanceof String reason && !tables.canRejoin())
+                note(state, draft, query.id(), reason + ". Give both the same allowed_lateness, or drop one of them.");
+        }
     }
 
     /** One that has been stopped or dropped, or has given all its windows, is past failing. */

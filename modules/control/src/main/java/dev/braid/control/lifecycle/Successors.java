@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -80,23 +79,19 @@ final class Successors {
         }
     }
 
-    /** A later text that is waiting also gives the windows from the failure to its own first one. */
+    /** A later text that is waiting also gives the windows from the failure to its own first one. If its tables can't, nobody does. */
     private void takeOverFromFailure(List<Query> past) {
         Query failed = lastKept();
         List<Query> waiting =
                 past.stream().dropWhile(version -> isSameText(version, failed)).toList();
-        if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow()) fillGap(waiting.getFirst(), failed);
+        if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
+            begin(
+                    waiting.getFirst(),
+                    failed,
+                    ReplayedPast.inputFrom(
+                            view, state, failed, waiting.getFirst().plan(), cut),
+                    waiting.getFirst().firstWindow());
         waiting.forEach(this::renew);
-    }
-
-    private void fillGap(Query text, Query failed) {
-        long inputFrom = ReplayedPast.inputFrom(view, state, failed, text.plan(), cut);
-        begin(text, failed, inputFrom, text.firstWindow());
-        if (versions.getLast().tables() instanceof TableChoice.Start) return;
-        TableChoice.Start standIns =
-                new TableChoice(view, state, draft, failed, text).withStandIns(text.plan(), cut, inputFrom);
-        versions.add(new Next(
-                text, failed, cut, text.firstWindow(), versions.removeLast().silentSites(), standIns));
     }
 
     /** The last version that stays. It may be left empty, so that its readers learn what became of it. */
@@ -128,7 +123,7 @@ final class Successors {
     /** Why some table would lose rows, or null if none would. */
     @Nullable
     String obstacle() {
-        for (Next next : versions) if (next.tables() instanceof TableChoice.Obstacle(String reason)) return reason;
+        for (Next next : versions) if (next.tables() instanceof TableChoice.Obstacle obstacle) return obstacle.reason();
         return null;
     }
 
@@ -245,15 +240,12 @@ final class Successors {
     private TableChoice.Outcome tables(
             Query version, Query follows, List<String> silentSites, long firstWindow, long inputFromWindow) {
         var choice = new TableChoice(view, state, draft, follows, version);
-        if (version.hasStandInTable())
-            return choice.withStandIns(version.plan(), firstWindow, Math.min(firstWindow, inputFromWindow));
+
         Function<List<String>, TableChoice.Outcome> over =
                 trios -> choice.to(version.plan(), trios, firstWindow, Math.min(firstWindow, inputFromWindow));
         List<String> trios = draft.triosFor(version.plan(), silentSites);
         TableChoice.Outcome outcome = over.apply(trios);
-        if (!(outcome instanceof TableChoice.Start start)) return outcome;
-
-        Set<String> regions = Zones.regions(draft.topology, trios);
+        if (!(outcome instanceof TableChoice.Obstacle obstacle)) return outcome;
         // A version that counts a resumed site stands, even if it has yet to give a window.
         Query last = chain.contains(version)
                         && version.trios().containsAll(lastKept().trios())
@@ -263,9 +255,7 @@ final class Successors {
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
                 .distinct()
-                .filter(site -> !draft.forcedSites.contains(site)
-                        && start.tables().stream()
-                                .anyMatch(use -> use.mayHaveRowsOf(draft.topology.site(site), start.plan(), regions)))
+                .filter(obstacle.keptSites()::contains)
                 .toList();
         if (kept.isEmpty()) return outcome;
         // Any other change goes ahead, and the query goes on counting those sites.
@@ -274,10 +264,7 @@ final class Successors {
         counted.removeIf(trio -> !kept.contains(draft.topology.trio(trio).site()));
         counted.addAll(trios);
         countedTrios.put(version.id(), List.copyOf(counted));
-        if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios()))
-            return new TableChoice.Obstacle(
-                    "a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
-                            + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
+        if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios())) return outcome;
 
         return over.apply(List.copyOf(counted));
     }

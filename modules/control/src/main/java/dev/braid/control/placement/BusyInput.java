@@ -33,6 +33,7 @@ record BusyInput(Set<NodeId> makers, @Nullable String home) {
             if (edge.lagWindows() > 0
                     || slot.query().plan().stages().get(edge.from()).scope() != Stage.Scope.SITE) continue;
             for (String trio : Zones.feeding(topology, slot.query(), edge, region)) {
+                if (trio.equals(Zones.RESULTS)) continue;
                 Site site = topology.placeOf(trio);
                 sites.add(site.name());
                 if (isBusy(site))

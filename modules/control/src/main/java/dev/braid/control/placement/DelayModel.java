@@ -115,7 +115,8 @@ final class DelayModel {
         List<Source> known = sources.get(zone);
         if (known != null) return known;
         var found = new ArrayList<Source>();
-        if (query.plan().stages().get(zone.stage()).scope() == Stage.Scope.SITE)
+        if (zone.name().equals(Zones.RESULTS)) found.add(new Source(consoles, new double[consoles.length]));
+        else if (query.plan().stages().get(zone.stage()).scope() == Stage.Scope.SITE)
             found.add(new Source(
                     new int[] {
                         delays.indexOf(layout.topology().placeOf(zone.name()).name())

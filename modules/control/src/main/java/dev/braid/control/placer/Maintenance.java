@@ -133,8 +133,13 @@ final class Maintenance {
                 <= trio.members().size() / 2;
     }
 
-    /** A query that reads suspended sites alone may wait for ever. */
+    /** A query that reads suspended sites alone may wait for ever, and so may its readers. */
     private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
+        for (String name : query.plan().queriesRead())
+            if (state.newest(name) instanceof Query input
+                    && input.isOpen()
+                    && query.isOpen()
+                    && holdsOnlyItsOwnSites(state, input)) return true;
         List<String> trios = Zones.trios(state.topology(), query.plan());
         return !trios.isEmpty()
                 && trios.stream()

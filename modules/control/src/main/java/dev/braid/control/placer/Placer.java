@@ -42,6 +42,7 @@ public final class Placer {
         final CatchUpTracker catchUps = new CatchUpTracker(loop, view);
         final NodeFitness fitness = new NodeFitness(loop, store, view, incidents, catchUps);
         final Sharing sharing = new Sharing(faults, view);
+        final Stops stops = new Stops(view, sharing);
         final Handovers handovers = new Handovers(loop, view, planner);
         final QuerySites querySites = new QuerySites(view, handovers);
         final Sizing sizing = new Sizing(loop, view, store.state());
@@ -55,7 +56,7 @@ public final class Placer {
         final List<Pass> prompt = List.of(
                 new Pass("ending versions", handovers::advance),
                 new Pass("finishing moves of seats", reseating::finish),
-                new Pass("stopping failed queries", new Stops(view, sharing)::advance),
+                new Pass("stopping failed queries", stops::advance),
                 new Pass("beginning moves", reconciler::apply),
                 new Pass(
                         "finishing moves",
@@ -64,6 +65,7 @@ public final class Placer {
         /** These look at every site and query, so they run only twice in a period of the reports: each second, up to 100 sites. */
         final List<Pass> periodic = List.of(
                 new Pass("changing queries' sites", querySites::renewVersions),
+                new Pass("checking queries against each other", stops::review),
                 new Pass("opening gained streams", querySites::openGainedStreams),
                 new Pass("opening new sites", querySites::admitNewSites),
                 new Pass("keeping regional feeds", new RegionalFeeds(loop, view, incidents, handovers)::reconcile),

@@ -14,6 +14,7 @@ import dev.braid.control.health.Health;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.HandoverJudge;
+import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Baselines;
 import dev.braid.platform.Loop;
@@ -51,6 +52,7 @@ final class Retirement {
             if (!running.contains(query)) {
                 if (agesFrom(query) < loop.clock().keptFrom(view.present(query.plan()), draft.keepWindows)
                         && !awaitsMend(state, query)
+                        && !awaitsReaders(state, query)
                         && !awaitsHistory(state, query)
                         && !new HandoverJudge(view).mayRunOnUntold(state, query)
                         && state.catalog().keptCheckpoints().stream()
@@ -64,6 +66,11 @@ final class Retirement {
                 else removeReplicas(state, draft, query);
             }
         }
+    }
+
+    private static boolean awaitsReaders(ClusterState state, Query ended) {
+        return ended.endWindow() > state.catalog().safeBeforeWindow()
+                && state.catalog().queriesRead().contains(ended.name());
     }
 
     /** Its windows go with it. After a long stop it can be past the cluster's retention before any history has had them. */
@@ -138,7 +145,13 @@ final class Retirement {
     }
 
     private boolean isFarFromItsEnd(ClusterState state, Query query) {
-        return readsSuspendedSite(state, query) || hasFailed(state, query) || Lag.replaysHistory(view, state, query);
+        return readsSuspendedSite(state, query)
+                || Readers.endedInputOf(state, query) != null
+                || state.queryGraph().below(query.name()).stream()
+                        .flatMap(input -> state.chain(input).stream())
+                        .anyMatch(input -> input.isOpen() && readsSuspendedSite(state, input))
+                || hasFailed(state, query)
+                || Lag.replaysHistory(view, state, query);
     }
 
     /** Nothing stops a version that has been dropped, so the catalog doesn't tell. */

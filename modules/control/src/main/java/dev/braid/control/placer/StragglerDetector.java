@@ -85,6 +85,7 @@ final class StragglerDetector {
     private static Stream<String> regionsFeeding(ClusterState state, Query query, Stage.Edge edge, String zone) {
         Topology topology = state.topology();
         List<String> zones = Zones.feeding(topology, query, edge, zone);
+        if (zones.contains(Zones.RESULTS)) return topology.regions().stream();
         if (query.plan().stages().get(edge.from()).scope() == Stage.Scope.SITE)
             return zones.stream()
                     .map(trio -> topology.site(topology.trio(trio).site()).region());

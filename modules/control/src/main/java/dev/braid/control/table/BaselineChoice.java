@@ -96,7 +96,7 @@ final class BaselineChoice {
 
     /**
      * A table's first changes count earlier input as empty, so a version that computes those reads
-     * none. If another table needs that input, the first gets more rows: it is then an older table, to which its other readers will move.
+     * none. If another table needs that input, the first gets more rows, and so is another table, which it may have only if no other query reads that.
      */
     TableChoice.Outcome start(long firstWindow, long wishedInputFrom) {
         TableChoice.Outcome outcome = startReading(tables, firstWindow, wishedInputFrom);
@@ -107,11 +107,21 @@ final class BaselineChoice {
         if (earliest.isEmpty()) return outcome;
         outcome = startReading(tables, firstWindow, Math.max(wishedInputFrom, earliest.getAsLong()));
         if (!(outcome instanceof TableChoice.Start start)) return outcome;
-        Predicate<TableUse> isOverread = overreadIn(start);
-        List<TableUse> older = tables.stream()
-                .map(use -> isOverread.test(use) ? withInputFrom(use, start.inputFromWindow()) : use)
-                .toList();
-        return older.equals(tables) ? start : startReading(older, firstWindow, start.inputFromWindow());
+        List<TableUse> overread = tables.stream().filter(overreadIn(start)).toList();
+        if (overread.isEmpty()) return start;
+
+        return startReading(
+                tables.stream()
+                        .map(use -> overread.contains(use) ? withInputFrom(use, start.inputFromWindow()) : use)
+                        .toList(),
+                firstWindow,
+                start.inputFromWindow());
+    }
+
+    private TableUse withInputFrom(TableUse use, long window) {
+        Table table = use.table();
+        long inputFrom = Math.max(window, table.firstWindow() - lookBack(use));
+        return TableUse.of(use.in(plan), new Table(table.id(), table.firstWindow(), inputFrom, null));
     }
 
     /** The tables whose changes a version would compute from input that they don't count. */
@@ -122,12 +132,6 @@ final class BaselineChoice {
                 && start.inputFromWindow() < use.table().inputFromWindow()
                 && Math.max(baseline.fromWindow() - 1, use.table().firstWindow()) - lookBack(use)
                         < use.table().inputFromWindow();
-    }
-
-    private TableUse withInputFrom(TableUse use, long window) {
-        Table table = use.table();
-        long inputFrom = Math.max(window, table.firstWindow() - lookBack(use));
-        return TableUse.of(use.in(plan), new Table(table.id(), table.firstWindow(), inputFrom, null));
     }
 
     private long lookBack(TableUse use) {

@@ -4,15 +4,12 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
-import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
-import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.Lag;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,36 +38,55 @@ final class KeptTables {
         }
     }
 
-    private final ClusterView view;
     private final ClusterState state;
     private final Draft draft;
     private final @Nullable Query follows;
 
-    KeptTables(ClusterView view, ClusterState state, Draft draft, @Nullable Query follows) {
-        this.view = view;
+    KeptTables(ClusterState state, Draft draft, @Nullable Query follows) {
+
         this.state = state;
         this.draft = draft;
         this.follows = follows;
     }
 
     /**
-     * The oldest table of its definition that had begun by a window. There are several only if a query was started from before the
-     * first began, or an earlier release made them. A query leaves its own for an older one only if it {@code mayMove}, and once a reader that is on time
-     * shows that one to be whole.
+     * A definition has one table, whose first window never moves. Where an earlier release or a lost table has left two, it is the older.
      */
-    Optional<Table> readBy(StageTable latest, List<String> trios, long window, boolean mayMove) {
-        Predicate<Kept> fits = kept -> kept.table().firstWindow() <= window && kept.serves(latest);
+    Optional<Table> readBy(StageTable latest, long window) {
+        Predicate<Kept> fits = kept ->
+                kept.serves(latest) && (!latest.isOfPanes() || kept.table().firstWindow() <= window);
         Optional<Table> own = own().filter(fits).map(Kept::table).min(OLDEST_FIRST);
-        if (own.isPresent() && !mayMove) return own;
-        boolean needsProof = own.isPresent() || hasLostATable();
-        return ofAnyQuery(latest, window)
-                .filter(kept -> own.isEmpty() || OLDEST_FIRST.compare(kept.table(), own.get()) < 0)
+
+        Stream<Table> others = ofAnyQuery(latest, window)
                 .filter(fits)
-                .filter(kept -> !needsProof || (kept.reader().isOpen() && leavesNoneOut(kept.reader(), trios)))
-                .filter(kept -> own.isEmpty() || isOnTime(kept.reader()))
-                .map(Kept::table)
-                .min(OLDEST_FIRST)
-                .or(() -> own);
+                .filter(kept -> kept.reader().isOpen() || (own.isEmpty() && !hasLostATable()))
+                .map(Kept::table);
+        return Stream.concat(own.stream(), others).min(OLDEST_FIRST);
+    }
+
+    boolean isOwn(Table table) {
+        return own().anyMatch(kept -> kept.table().equals(table));
+    }
+
+    /** Another running query that has a different table for the same definition. */
+    Optional<Query> readerOfAnother(TableUse use, QueryPlan plan, boolean onlyOlder) {
+        if (use.table().isKeyed()) return Optional.empty();
+        StageTable latest = use.in(plan);
+        return ofOthers()
+                .filter(kept -> !kept.table().equals(use.table()) && kept.isSharedWith(latest))
+                .filter(kept -> kept.use().in(kept.reader().plan()).id().equals(latest.id()))
+                .filter(kept -> onlyOlder
+                        ? OLDEST_FIRST.compare(kept.table(), use.table()) < 0
+                        : OLDEST_FIRST.compare(kept.table(), use.table()) != 0)
+                .map(Kept::reader)
+                .findFirst();
+    }
+
+    /** Those of the other queries that run. */
+    Stream<Kept> ofOthers() {
+        return lasting()
+                .filter(kept -> kept.reader().isOpen()
+                        && (follows == null || !kept.reader().name().equals(Query.parentName(follows.name()))));
     }
 
     /** A version that has lost a table can't tell which, so its mend starts them all afresh, but for those that others show to be whole. */
@@ -118,19 +134,5 @@ final class KeptTables {
                 && state.newest(version.name()) instanceof Query newest
                 && ((!newest.isOpen() && newest.stoppedBecause() == null)
                         || newest.lineage().firstVersion() != version.lineage().firstVersion());
-    }
-
-    private boolean leavesNoneOut(Query reader, List<String> trios) {
-        return trios.stream()
-                .noneMatch(trio ->
-                        reader.leftOutSites().contains(draft.topology.trio(trio).site()));
-    }
-
-    private boolean isOnTime(Query version) {
-        return state.topology().sites().stream()
-                        .filter(Site::consoles)
-                        .flatMapToLong(site -> Lag.resultsBehind(view, site, version).stream())
-                        .anyMatch(behind -> behind <= Lag.ON_TIME_WINDOWS)
-                && version.plan().windowAt(view.millis()) > version.firstWindow() + Lag.ON_TIME_WINDOWS;
     }
 }

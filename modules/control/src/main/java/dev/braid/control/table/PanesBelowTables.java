@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Each reader of a LATEST over a long window fills its own copy. Those with different lateness count different rows, and so can't share
@@ -20,15 +22,16 @@ record PanesBelowTables(KeptTables kept) {
     /**
      * The panes that a new version must not start with, and the window from which to sum each.
      *
-     * @param mayMove whether that goes also for those with which its query fills a table already
      */
-    Map<TableUse, Long> toSumAgain(QueryPlan plan, List<TableUse> uses, boolean mayMove) {
+    Map<TableUse, Long> toSumAgain(QueryPlan plan, List<TableUse> uses, long window) {
         var sums = new LinkedHashMap<TableUse, Long>();
         List<Table> own = kept.own().map(KeptTables.Kept::table).toList();
         for (TableUse panes : uses) {
             List<TableUse> filled = filledBy(panes, plan, uses);
-            if (filled.isEmpty() || (!mayMove && own.contains(panes.table()) && own.containsAll(tablesOf(filled))))
-                continue;
+            if (filled.isEmpty()
+                    || (own.contains(panes.table())
+                            && own.containsAll(tablesOf(filled))
+                            && readerOfOthers(panes, plan, uses, window, true).isEmpty())) continue;
             long changesFrom = filled.stream()
                     .mapToLong(use -> Objects.requireNonNull(use.baseline()).fromWindow())
                     .min()
@@ -44,29 +47,36 @@ record PanesBelowTables(KeptTables kept) {
         return sums;
     }
 
-    /** Whether another reader's panes have some of a window's time that this version's lack. */
-    boolean areShort(Query version, long window) {
-        QueryPlan plan = version.plan();
-        return version.tables().stream().anyMatch(panes -> {
-            List<TableUse> filled = filledBy(panes, plan, version.tables());
-            return !filled.isEmpty()
-                    && panes.table().firstWindow() > othersFrom(panes, plan, filled)
-                    && panes.table().firstWindow() > panes.rollup(plan).keptFrom(window);
-        });
+    /** A reader of another lateness whose panes cover a different part of a window's time. */
+    Optional<Query> readerOfOthers(
+            TableUse panes, QueryPlan plan, List<TableUse> uses, long window, boolean onlyOlder) {
+        List<TableUse> filled = filledBy(panes, plan, uses);
+        if (filled.isEmpty()) return Optional.empty();
+        long reach = panes.rollup(plan).keptFrom(window);
+        long first = Math.max(reach, panes.table().firstWindow());
+        return alike(kept.ofOthers(), panes, plan, filled)
+                .filter(other -> Math.max(reach, other.table().firstWindow()) < first
+                        || (!onlyOlder && other.table().firstWindow() > first))
+                .map(KeptTables.Kept::reader)
+                .findFirst();
     }
 
     /** Where the oldest panes begin with which a reader of another lateness fills these tables, or {@link Query#OPEN}. */
     private long othersFrom(TableUse panes, QueryPlan plan, List<TableUse> filled) {
-        return kept.lasting()
-                .filter(other -> other.reader().plan().latenessWindows() != plan.latenessWindows())
+        return alike(kept.lasting(), panes, plan, filled)
+                .mapToLong(other -> other.table().firstWindow())
+                .min()
+                .orElse(Query.OPEN);
+    }
+
+    private static Stream<KeptTables.Kept> alike(
+            Stream<KeptTables.Kept> among, TableUse panes, QueryPlan plan, List<TableUse> filled) {
+        return among.filter(other -> other.reader().plan().latenessWindows() != plan.latenessWindows())
                 .filter(other -> other.use()
                         .in(other.reader().plan())
                         .sums()
                         .equals(panes.in(plan).sums()))
-                .filter(other -> !Collections.disjoint(tablesOf(other.reader().tables()), tablesOf(filled)))
-                .mapToLong(other -> other.table().firstWindow())
-                .min()
-                .orElse(Query.OPEN);
+                .filter(other -> !Collections.disjoint(tablesOf(other.reader().tables()), tablesOf(filled)));
     }
 
     private static List<TableUse> filledBy(TableUse panes, QueryPlan plan, List<TableUse> uses) {

@@ -4,10 +4,14 @@ import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.lifecycle.Readers;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
@@ -20,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +42,7 @@ public final class TableChoice {
         default Start orRefuse() {
             return switch (this) {
                 case Start start -> start;
-                case Obstacle(String reason) -> throw new Refusal(409, reason);
+                case Obstacle obstacle -> throw new Refusal(409, obstacle.reason());
             };
         }
     }
@@ -58,11 +64,18 @@ public final class TableChoice {
         }
     }
 
-    /** Beginning there would lose rows. */
-    public record Obstacle(String reason) implements Outcome {}
+    /**
+     * Beginning there would give a table other rows than it should have.
+     *
+     * @param keptSites those that it would leave out and yet have rows of, if that is the reason
+     */
+    public record Obstacle(String reason, List<String> keptSites) implements Outcome {
+        Obstacle(String reason) {
+            this(reason, List.of());
+        }
+    }
 
-    /** @param mayMove whether it takes an older table than its query has, if there is one */
-    private record Wish(QueryPlan plan, List<String> trios, long firstWindow, boolean mayMove) {}
+    private record Wish(QueryPlan plan, List<String> trios, long firstWindow) {}
 
     private final ClusterView view;
     private final ClusterState state;
@@ -81,7 +94,7 @@ public final class TableChoice {
     public TableChoice(
             ClusterView view, ClusterState state, Draft draft, @Nullable Query follows, @Nullable Query model) {
         resolved = model == null ? List.of() : model.tables();
-        kept = new KeptTables(view, state, draft, follows);
+        kept = new KeptTables(state, draft, follows);
         panes = new PanesBelowTables(kept);
         this.view = view;
         this.state = state;
@@ -107,8 +120,18 @@ public final class TableChoice {
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. Its input may have to begin sooner than wished. */
     public Outcome to(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
-        Outcome outcome = choose(new Wish(planned, trios, firstWindow, false), inputFromWindow);
-        if (moved(planned, trios, firstWindow, inputFromWindow) instanceof Start moved) outcome = moved;
+        long results = new Readers(view, state).keptFrom(draft, planned);
+        boolean goesOn =
+                follows != null && follows.stoppedBecause() == null && PlanIdentity.isSame(follows.plan(), planned);
+        Outcome outcome = choose(
+                new Wish(planned, trios, firstWindow),
+                goesOn ? inputFromWindow : Math.min(firstWindow, Math.max(inputFromWindow, results)));
+        if (!goesOn && outcome instanceof Start chosen && chosen.replayFromWindow() < results)
+            return new Obstacle("the query needs its input from window " + chosen.replayFromWindow()
+                    + " on, and the results that it reads begin at " + results
+                    + "; try again later, or drop it and create it anew");
+        if (outcome instanceof Start chosen && obstacleIn(chosen, trios, firstWindow) instanceof Obstacle obstacle)
+            return obstacle;
         long now = Windows.of(view.millis());
         if (!(outcome instanceof Start start)
                 || start.replayFromWindow() < state.catalog().historyWholeFrom(now, planned)) return outcome;
@@ -118,20 +141,65 @@ public final class TableChoice {
                 start.plan(), start.inputFromWindow(), Math.max(start.replayFromWindow(), inLogs), start.tables());
     }
 
-    /** How it would begin with older tables than its query has. Null if there are none, or they are not exact for its sites. */
-    private @Nullable Start moved(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
-        if (follows == null || follows.isRegionalFeed() || !follows.trios().equals(trios)) return null;
-        if (!panes.areShort(follows, firstWindow)
-                && StageTable.all(planned).stream()
-                        .allMatch(latest -> kept.readBy(latest, trios, firstWindow, true)
-                                .equals(kept.readBy(latest, trios, firstWindow, false)))) return null;
-        if (!(choose(new Wish(planned, trios, firstWindow, true), inputFromWindow) instanceof Start start)) return null;
-        Query moved = follows.with(start.plan()).withTables(start.tables());
-        return follows.sitesLackingInTables().containsAll(moved.sitesLackingInTables())
-                        && follows.sitesKeptInTables(draft.topology)
-                                .containsAll(moved.sitesKeptInTables(draft.topology))
-                ? start
-                : null;
+    private @Nullable Obstacle obstacleIn(Start start, List<String> trios, long firstWindow) {
+        boolean goesOn = follows != null
+                && follows.stoppedBecause() == null
+                && tablesOf(start.tables()).equals(tablesOf(follows.tables()));
+        if (!goesOn && secondTable(start.plan(), start.tables(), firstWindow, false) instanceof String reason)
+            return new Obstacle(
+                    reason
+                            + "; if that table has only just begun, try again in a few minutes, and otherwise drop one of the two queries");
+        Set<String> regions = Zones.regions(draft.topology, trios);
+        List<String> known = follows == null ? List.of() : follows.sitesKeptInTables(draft.topology);
+        List<String> sites = Zones.trios(draft.topology, start.plan()).stream()
+                .filter(trio -> draft.isOpened(trio) && !trios.contains(trio))
+                .map(trio -> draft.topology.trio(trio).site())
+                .distinct()
+                .filter(site -> !draft.forcedSites.contains(site) && !known.contains(site))
+                .filter(site -> start.tables().stream()
+                        .anyMatch(use -> use.mayHaveRowsOf(draft.topology.site(site), start.plan(), regions)))
+                .toList();
+        return sites.isEmpty()
+                ? null
+                : new Obstacle(
+                        "a LATEST table" + (follows == null ? "" : " of " + follows.name()) + " has rows of "
+                                + String.join(", ", sites)
+                                + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them",
+                        sites);
+    }
+
+    private static List<Table> tablesOf(List<TableUse> uses) {
+        return uses.stream().map(TableUse::table).toList();
+    }
+
+    /** Why the running version that it follows disagrees with another reader of a LATEST, or null. Only stored data and lost tables lead to that. */
+    public @Nullable String whyApart() {
+        Query version = Objects.requireNonNull(follows);
+        return version.isRegionalFeed()
+                ? null
+                : secondTable(version.plan(), version.tables(), view.present(version.plan()), true);
+    }
+
+    /** Whether that version is apart, and issuing it again would give it the other reader's table. */
+    public boolean canRejoin() {
+        Query version = Objects.requireNonNull(follows);
+        long window = Math.max(view.present(version.plan()), version.firstWindow());
+        return whyApart() != null
+                && to(version.plan(), version.trios(), window, version.inputFromWindow()) instanceof Start start
+                && !tablesOf(start.tables()).equals(tablesOf(version.tables()));
+    }
+
+    private @Nullable String secondTable(QueryPlan plan, List<TableUse> uses, long window, boolean onlyOlder) {
+        Query other = uses.stream()
+                .flatMap(use -> kept
+                        .readerOfAnother(use, plan, onlyOlder)
+                        .or(() -> panes.readerOfOthers(use, plan, uses, window, onlyOlder))
+                        .stream())
+                .findFirst()
+                .orElse(null);
+        return other == null
+                ? null
+                : other.name() + " has the same LATEST, but its table began at another time, so the two would disagree";
     }
 
     private Outcome choose(Wish wish, long inputFromWindow) {
@@ -141,7 +209,8 @@ public final class TableChoice {
         List<TableUse> uses = tablesFor(wish, inputFromWindow);
         Outcome outcome = start(wish, uses, inputFromWindow);
         if (!(outcome instanceof Start start)) return outcome;
-        Map<TableUse, Long> sums = panes.toSumAgain(planned, start.tables(), wish.mayMove());
+        Map<TableUse, Long> sums = panes.toSumAgain(
+                planned, tablesOf(start.tables()).equals(tablesOf(uses)) ? start.tables() : uses, wish.firstWindow());
         return sums.isEmpty() ? outcome : startSumming(wish, uses, inputFromWindow, sums);
     }
 
@@ -203,24 +272,25 @@ public final class TableChoice {
 
     private @Nullable String obstacleTo(StageTable latest, Wish wish) {
         Optional<String> name = keyedName(latest, wish.plan());
-        return name.isEmpty() || keyedTable(latest, wish.plan()).isPresent() ? null : "no table is named " + name.get();
+        if (name.isPresent())
+            return keyedTable(latest, wish.plan()).isPresent() ? null : "no table is named " + name.get();
+        if (kept.readBy(latest, wish.firstWindow()).orElse(null) instanceof Table table)
+            return table.firstWindow() <= wish.firstWindow() || kept.isOwn(table)
+                    ? null
+                    : "other queries read the same LATEST, whose table began at window " + table.firstWindow()
+                            + ", so this one can't start at " + wish.firstWindow()
+                            + "; start it later, or drop those queries and create them after it";
+        return null;
     }
 
-    /** For a version that fills a gap which no baseline reaches. Its windows are all partial. */
-    public Start withStandIns(QueryPlan planned, long firstWindow, long inputFromWindow) {
-        List<StageTable> latests = StageTable.all(planned);
-        var uses = new ArrayList<>(
-                tablesFor(new Wish(planned, draft.triosFor(planned), firstWindow, false), inputFromWindow));
-        for (int i = 0; i < uses.size(); i++) {
-            Table table = uses.get(i).table();
-            if (!table.hasShares()) uses.set(i, TableUse.of(latests.get(i), table.standIn(inputFromWindow)));
-        }
-        return new Start(withBaselines(planned, uses), inputFromWindow, inputFromWindow, List.copyOf(uses));
-    }
-
-    /** The first window from {@code wish} on at which a version can begin. It is later if it looks back on a table further than any baseline lies. */
-    public long earliestStart(QueryPlan planned, List<String> trios, long wish) {
-        List<TableUse> uses = tablesFor(new Wish(planned, trios, wish, false), wish);
+    /** The first window from {@code asked} on at which a version can begin: not before its tables and the results that it reads did, nor so that it looks back on one further than any baseline lies. */
+    public long earliestStart(QueryPlan planned, List<String> trios, long asked) {
+        long wish = StageTable.all(planned).stream()
+                .flatMap(latest -> kept.readBy(latest, asked).stream())
+                .filter(table -> !kept.isOwn(table))
+                .mapToLong(Table::firstWindow)
+                .reduce(Math.max(asked, new Readers(view, state).keptFrom(draft, planned)), Math::max);
+        List<TableUse> uses = tablesFor(new Wish(planned, trios, wish), wish);
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory()) return wish;
 
@@ -228,23 +298,16 @@ public final class TableChoice {
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 
-    /** How the version that it follows would move to an older table, if it were issued again from a window. Null if it wouldn't. */
-    public @Nullable Start withOlderTable(long window) {
-        return follows == null
-                ? null
-                : moved(follows.plan(), follows.trios(), window, Math.min(window, follows.inputFromWindow()));
-    }
-
     /** The first window that a text must compute, if only for a table that it begins. */
     public long computedFrom(QueryPlan plan, long firstWindow) {
         boolean beginsOne = StageTable.all(plan).stream()
-                .anyMatch(latest -> !latest.isOfPanes() && !hasShares(latest, plan) && isNew(latest, plan));
+                .anyMatch(latest -> !latest.isOfPanes() && !hasShares(latest, plan) && isNew(latest));
         return beginsOne ? newTablesFrom(firstWindow) : firstWindow;
     }
 
-    /** Rows that are sent once a replacement is answered must reach its new tables, though it switches later. */
+    /** Rows that are sent once a script is answered must reach its new tables, though its query may begin later. */
     private long newTablesFrom(long firstWindow) {
-        return follows == null ? firstWindow : Math.min(firstWindow, Windows.of(view.millis()));
+        return Math.min(firstWindow, Windows.of(view.millis()));
     }
 
     private List<TableUse> tablesFor(Wish wish, long inputFromWindow) {
@@ -256,7 +319,7 @@ public final class TableChoice {
     private Table tableFor(StageTable latest, Wish wish, long inputFromWindow) {
         QueryPlan plan = wish.plan();
         return keyedTable(latest, plan)
-                .or(() -> kept.readBy(latest, wish.trios(), wish.firstWindow(), wish.mayMove()))
+                .or(() -> kept.readBy(latest, wish.firstWindow()))
                 .orElseGet(() -> emptyTable(latest, plan, newTablesFrom(wish.firstWindow()), inputFromWindow));
     }
 
@@ -275,6 +338,11 @@ public final class TableChoice {
                 .map(branch -> plan.stages().get(branch.siteStage()).keyedTable());
     }
 
+    /** Whether each reader fills some LATEST of a plan by itself, from where the table began. */
+    public static boolean fillsATable(QueryPlan plan) {
+        return StageTable.all(plan).stream().anyMatch(latest -> !latest.isOfPanes() && !hasShares(latest, plan));
+    }
+
     private static boolean hasShares(StageTable latest, QueryPlan plan) {
         return !TableBranch.at(plan, latest.stage(), latest.operator()).isEmpty();
     }
@@ -286,6 +354,28 @@ public final class TableChoice {
                 : new Table(latest.id(), first, Math.min(first, inputFromWindow), null);
     }
 
+    /** Why a text may not begin its tables, or null. One that exists goes on as an earlier release began it. */
+    public @Nullable String problemWithNewTables(String name, QueryPlan plan) {
+        return problemWithTables(
+                name,
+                plan,
+                latest -> isNew(latest)
+                        && (follows == null
+                                || follows.tables().stream()
+                                        .noneMatch(use ->
+                                                use.in(follows.plan()).id().equals(latest.id()))));
+    }
+
+    /** Every table must take the late rows of its streams. Whether one passes a verdict depends on all rows of its second, which nobody keeps for that long. */
+    public static @Nullable String problemWithTables(String name, QueryPlan plan, Predicate<StageTable> counts) {
+        var paths = new LatePaths(plan);
+        return StageTable.all(plan).stream().anyMatch(latest -> paths.missesLateRows(latest) && counts.test(latest))
+                ? "late rows could not reach a LATEST or ASOF JOIN of " + name
+                        + ", since a HAVING, a ranking or a join of streams decides which rows do;"
+                        + " put that condition on the table instead, or make those rows a query of their own and take the LATEST of its results, which are final"
+                : null;
+    }
+
     /** Whether a new text leaves a LATEST for a younger one that users would take for the same. */
     public boolean wouldEmptyATable(QueryPlan plan) {
         if (follows == null) return false;
@@ -293,7 +383,7 @@ public final class TableChoice {
             if (latest.isOfPanes()
                     || keyedName(latest, plan).isPresent()
                     || kept.own().anyMatch(own -> own.serves(latest))) continue;
-            long first = existing(latest, plan).map(Table::firstWindow).orElse(Query.OPEN);
+            long first = existing(latest).map(Table::firstWindow).orElse(Query.OPEN);
             for (TableUse old : ending(plan))
                 if (!old.table().isOfPanes()
                         && first > old.table().firstWindow()
@@ -317,12 +407,12 @@ public final class TableChoice {
                         > Math.max(hadFrom, use.rollup(plan).keptFrom(firstWindow)));
     }
 
-    private boolean isNew(StageTable latest, QueryPlan plan) {
-        return existing(latest, plan).isEmpty();
+    private boolean isNew(StageTable latest) {
+        return existing(latest).isEmpty();
     }
 
-    private Optional<Table> existing(StageTable latest, QueryPlan plan) {
-        return kept.readBy(latest, draft.triosFor(plan), Windows.of(view.millis()), false);
+    private Optional<Table> existing(StageTable latest) {
+        return kept.readBy(latest, Windows.of(view.millis()));
     }
 
     private boolean isNew(Table table) {

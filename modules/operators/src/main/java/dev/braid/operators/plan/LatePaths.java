@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,9 @@ public final class LatePaths {
         final BitSet finalColumns = new BitSet();
         final Operator.Latest table;
 
+        /** Whether it loses the late rows of a stream whose punctual ones it takes. */
+        boolean dropsRows;
+
         Path(Operator.Latest table) {
             this.table = table;
         }
@@ -103,6 +107,7 @@ public final class LatePaths {
 
     private final Set<Place> carriers = new HashSet<>();
     private final Set<Place> takersOfFragments = new HashSet<>();
+    private final Set<Place> droppers = new HashSet<>();
     private final Map<Place, BitSet> finalColumns = new HashMap<>();
 
     public LatePaths(QueryPlan plan) {
@@ -124,6 +129,11 @@ public final class LatePaths {
         return carriers.contains(new Place(stage, operator));
     }
 
+    /** Whether a LATEST takes some stream's rows only if they are on time, since a verdict on their whole second stands in the way. */
+    public boolean missesLateRows(StageTable table) {
+        return droppers.contains(new Place(table.stage(), table.operator()));
+    }
+
     /** Whether a site stage sends late rows beside its frames. */
     public boolean leave(int stage) {
         return !carriers.isEmpty() && carries(stage, operators(stage).size() - 1);
@@ -140,11 +150,13 @@ public final class LatePaths {
         var path = new Path(latest);
         path.places.add(table);
         // A table takes its changes a window late, by a slide or by its edge's lag.
-        boolean reached = switch (operators(stage).get(latest.input())) {
-            case Operator.Slide slide -> trace(stage, slide.input(), use, path);
-            case Operator.Input(int input) -> traceProducer(edge(stage, input), use, path);
-            default -> trace(stage, latest.input(), use, path);
+        Place changes = switch (operators(stage).get(latest.input())) {
+            case Operator.Slide slide -> new Place(stage, slide.input());
+            case Operator.Input(int input) -> outputOf(edge(stage, input));
+            default -> new Place(stage, latest.input());
         };
+        boolean reached = trace(changes.stage(), changes.operator(), use, path);
+        if (path.dropsRows || (!reached && hasRowsOfThisSecond(changes))) droppers.add(table);
         if (reached) carriers.addAll(path.places);
         if (reached && path.makesFragments) takersOfFragments.add(table);
         if (reached) finalColumns.put(table, path.finalColumns);
@@ -153,6 +165,31 @@ public final class LatePaths {
             carriers.addAll(List.of(
                     table,
                     new Place(branch.siteStage(), operators(branch.siteStage()).size() - 1)));
+    }
+
+    private Place outputOf(Stage.Edge edge) {
+        return new Place(edge.from(), operators(edge.from()).size() - 1);
+    }
+
+    /** Whether a stream's row can give it a row in the same second. Windows, tables and results give theirs when they are due, and an aggregate with no key always. */
+    private boolean hasRowsOfThisSecond(Place place) {
+        int stage = place.stage();
+        Stage spec = plan.stages().get(stage);
+        Operator operator = operators(stage).get(place.operator());
+        IntPredicate has = input -> hasRowsOfThisSecond(new Place(stage, input));
+        return switch (operator) {
+            case Operator.Scan _ -> spec.keyedTable() == null && spec.queryRead() == null;
+            case Operator.Input(int input) ->
+                edge(stage, input).lagWindows() == 0 && hasRowsOfThisSecond(outputOf(edge(stage, input)));
+            case Operator.Slide _, Operator.Panes _, Operator.Latest _ -> false;
+            case Operator.Sequence sequence when sequence.succession() instanceof Succession.Sessions -> false;
+            case Operator.Aggregate aggregate when aggregate.keys().isEmpty() -> false;
+            case Operator.Join join
+            when join.kind() != Operator.JoinKind.INNER && join.kind() != Operator.JoinKind.FULL ->
+                has.test(join.left());
+            case Operator.JoinAggregate join -> has.test(join.left());
+            default -> operator.reads().stream().anyMatch(has::test);
+        };
     }
 
     private boolean traceProducer(Stage.Edge edge, Use use, Path path) {
@@ -164,7 +201,7 @@ public final class LatePaths {
         path.places.add(new Place(stage, index));
         path.makesFragments |= readsWindowAboveSites(stage, index);
         return switch (operators(stage).get(index)) {
-            case Operator.Scan _ -> true;
+            case Operator.Scan _ -> plan.stages().get(stage).queryRead() == null;
             case Operator.Input(int input) ->
                 edge(stage, input).lagWindows() == 0 && traceProducer(edge(stage, input), use, path);
             case Operator.Filter(int input, Expr condition) ->
@@ -221,7 +258,9 @@ public final class LatePaths {
         for (int input : inputs) {
             var branch = new Path(path.table);
             branch.makesFragments = fragmentsAbove;
-            if (!trace(stage, input, use.withRivals(), branch)) continue;
+            boolean passes = trace(stage, input, use.withRivals(), branch);
+            path.dropsRows |= branch.dropsRows || (!passes && hasRowsOfThisSecond(new Place(stage, input)));
+            if (!passes) continue;
             path.places.addAll(branch.places);
             path.makesFragments |= branch.makesFragments;
             path.finalColumns.or(branch.finalColumns);

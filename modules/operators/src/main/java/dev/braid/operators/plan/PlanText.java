@@ -48,7 +48,8 @@ public final class PlanText {
 
     private static String operator(Stage stage, Operator operator) {
         return switch (operator) {
-            case Operator.Scan _ -> "scan " + stage.stream();
+            case Operator.Scan _ ->
+                "scan " + (stage.queryRead() instanceof String query ? "the results of " + query : stage.stream());
             case Operator.Input(int index) -> edge(stage.inputs().get(index));
             case Operator.Values values -> values.rows().size() + " fixed rows";
             case Operator.Filter(int input, Expr condition) -> "filter #" + input + " " + expr(condition);

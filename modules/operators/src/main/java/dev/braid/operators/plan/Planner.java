@@ -1,7 +1,9 @@
 package dev.braid.operators.plan;
 
+import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Turns SQL into plans. It is slow, and may be called from any thread. */
@@ -30,6 +32,18 @@ public interface Planner {
 
     /** A query. If {@code replace}, it may take the place of one with its name. */
     record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) implements Declaration {}
+
+    /** What a text can know of a query that it reads. */
+    record Results(Schema columns, long latenessWindows) {
+        public static Results of(QueryPlan plan) {
+            return new Results(plan.output(), plan.latenessWindows());
+        }
+    }
+
+    /** A planner whose texts may also read these queries, by their names. */
+    default Planner reading(Map<String, Results> queries) {
+        return this;
+    }
 
     /**
      * Plans a script, or throws {@link SqlException}.

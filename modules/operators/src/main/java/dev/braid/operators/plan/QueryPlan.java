@@ -4,6 +4,7 @@ import dev.braid.frame.Schema;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 
 /** A query as stages, producers first. The last is the final stage. Jackson can write and read it. */
@@ -19,6 +20,15 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
 
     public boolean readsKeyedTable() {
         return stages.stream().anyMatch(stage -> stage.keyedTable() != null);
+    }
+
+    /** The queries whose results it reads. */
+    public List<String> queriesRead() {
+        return stages.stream()
+                .map(Stage::queryRead)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     public boolean hasUnboundedHistory() {

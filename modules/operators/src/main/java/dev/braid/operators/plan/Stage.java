@@ -29,6 +29,11 @@ public record Stage(
         return TableDefinition.tableOf(stream);
     }
 
+    /** The query whose results a site stage reads, if it does. */
+    public @Nullable String queryRead() {
+        return ResultInput.queryOf(stream);
+    }
+
     /** Whether new slices could take over from those that run, by replaying its history. */
     public boolean canBeResliced() {
         return splittable && historyWindows != UNBOUNDED;
@@ -36,7 +41,7 @@ public record Stage(
 
     /** How many partitions a stage has, before slicing. */
     public enum Scope {
-        /** One for each trio in reach that ingests the stream. */
+        /** One for each trio in reach that ingests the stream, or one in all for a query's results. */
         SITE,
         /** One for each region in reach. */
         REGION,

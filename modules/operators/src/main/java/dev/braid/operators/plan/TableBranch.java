@@ -90,7 +90,8 @@ public record TableBranch(int stage, int operator, int branch, int edge, int sit
                         .allMatch(input -> addRoutes(plan, stage, operators, input, areSums, routes));
             case Operator.Input(int edge) -> {
                 int from = plan.stages().get(stage).inputs().get(edge).from();
-                if (plan.stages().get(from).scope() == Stage.Scope.SITE) yield routes.add(new Route(edge, from));
+                if (plan.stages().get(from).scope() == Stage.Scope.SITE)
+                    yield plan.stages().get(from).queryRead() == null && routes.add(new Route(edge, from));
                 if (!areSums) yield false;
                 List<Operator> producer =
                         Program.decode(plan.stages().get(from).program()).operators();

@@ -58,6 +58,7 @@ public final class Candidate {
 
     /** A table's or a sequence's state is its query's own, and a user's code must not be able to harm another query. */
     private boolean mayShare() {
+        if (!plan.queriesRead().isEmpty()) return false;
         for (Stage.Edge edge : plan.stages().getLast().inputs())
             if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return false;
         String userCall = '"' + Expr.UserCall.class.getSimpleName() + '"';

@@ -12,6 +12,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.cluster.Trios;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,6 +151,7 @@ public final class Dataflow {
 
     /** The slices that together give a zone's frames to a stage. Empty while the zone has no serving replica. */
     public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
+        if (zone.equals(Zones.RESULTS)) return List.of(resultsProducer(new Partition(query.id(), stage, zone, 0, 1)));
         if (isSiteStage(query, stage)) return List.of(trioProducer(new Partition(query.id(), stage, zone, 0, 1)));
         boolean last = consumerStage == query.finalStage();
         return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
@@ -250,6 +253,40 @@ public final class Dataflow {
         List<NodeId> members = membersInTurn(catalog.topology(), partition);
         String site = catalog.topology().trio(partition.zone()).site();
         return new Producer(partition.with(KeyRange.ALL), members, members, List.of(), List.of(site), true);
+    }
+
+    /**
+     * Some nodes of each console site, the nearest first. Two of this site race if it has consoles, and otherwise two sites do. No node reads its
+     * own results if another has them, so one that alone misses a reader's end gets no input past it.
+     */
+    private Producer resultsProducer(Partition partition) {
+        Site here = siteOf(self);
+        List<List<NodeId>> sites = catalog.topology().sites().stream()
+                .filter(Site::consoles)
+                .sorted(Comparator.comparing((Site site) -> !site.equals(here)).thenComparingDouble(here::kilometresTo))
+                .map(site -> {
+                    var nodes =
+                            new ArrayList<>(site.nodes().stream().map(Node::id).toList());
+                    Collections.rotate(nodes, (int) partition.query());
+                    nodes.remove(self);
+                    return List.copyOf(nodes.subList(0, Math.min(nodes.size(), Trios.SIZE)));
+                })
+                .filter(nodes -> !nodes.isEmpty())
+                .toList();
+        var senders = new LinkedHashSet<NodeId>();
+        if (here.consoles() && !sites.isEmpty())
+            sites.getFirst().stream().limit(2).forEach(senders::add);
+        sites.stream().limit(2).forEach(nodes -> senders.add(nodes.getFirst()));
+        sites.stream().limit(2).forEach(senders::addAll);
+        sites.forEach(nodes -> senders.add(nodes.getFirst()));
+        List<NodeId> nodes = senders.isEmpty() ? List.of(self) : List.copyOf(senders);
+        return new Producer(
+                partition,
+                nodes,
+                nodes,
+                List.of(),
+                List.of(siteOf(nodes.getFirst()).name()),
+                false);
     }
 
     private static boolean isSiteStage(Query query, int stage) {

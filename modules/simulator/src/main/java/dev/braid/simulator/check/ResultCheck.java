@@ -9,12 +9,14 @@ import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Site;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.LateRows;
+import dev.braid.frame.Schema;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
 import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.sql.ReferenceRun;
@@ -134,6 +136,12 @@ public final class ResultCheck {
         SortedMap<Long, ResultWindow> delivered =
                 deliveries.of(query.name()).subMap(query.firstWindow(), Math.max(query.firstWindow(), query.reach()));
 
+        if (!query.plan().queriesRead().isEmpty()) {
+            Schema measurements = Objects.requireNonNull(catalog.findStream(DrawnGeography.MEASUREMENTS))
+                    .schema();
+            new StackCheck(query, deliveries, byWindow, measurements).run(delivered.values());
+            return;
+        }
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
         for (TableUse use : query.tables())
             reference.startTable(

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +86,7 @@ public final class TextCheck {
         if (text == null || !text.sql().equals(version.sql()))
             return new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
         Query original = cluster.asCreated(text.id());
-        if (!continues(tablesOf(version), tablesOf(original)))
+        if (!tablesOf(version).equals(tablesOf(original)))
             return new Violation(
                     "wrong-history", what + ", with " + tablesOf(version) + ", and not " + tablesOf(original));
         // A version that goes on from a baseline reads its input from there, which must change no window's look-back.
@@ -99,21 +98,6 @@ public final class TextCheck {
                 : new Violation(
                         "wrong-history",
                         what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
-    }
-
-    private boolean continues(List<Table> tables, List<Table> first) {
-        return tables.size() == first.size()
-                && IntStream.range(0, first.size())
-                        .allMatch(i -> tables.get(i).equals(first.get(i)) || isBackfillOf(tables.get(i), first.get(i)));
-    }
-
-    /** A query that is started from before its table began gets an older one, and all that table's readers move to it. */
-    private boolean isBackfillOf(Table older, Table table) {
-        if (table.isOfPanes() || older.firstWindow() >= table.firstWindow()) return false;
-        return older.equals(new Table(table.id(), older.firstWindow(), older.firstWindow(), table.shareName()))
-                && cluster.catalog().queries().stream()
-                        .anyMatch(query -> query.firstWindow() == older.firstWindow()
-                                && tablesOf(query).contains(older));
     }
 
     private static List<Table> tablesOf(Query version) {

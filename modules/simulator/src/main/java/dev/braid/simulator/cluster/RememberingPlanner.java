@@ -3,14 +3,32 @@ package dev.braid.simulator.cluster;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.sql.SqlPlanner;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Plans each script once, since planning costs more than a whole simulated run. */
 public final class RememberingPlanner implements Planner {
-    private final Planner planner = new SqlPlanner();
-    private final Map<List<Object>, List<Declaration>> plans = new ConcurrentHashMap<>();
+    private final Map<String, Results> queries;
+    private final Planner planner;
+    private final Map<List<Object>, List<Declaration>> plans;
+
+    public RememberingPlanner() {
+        this(Map.of(), new ConcurrentHashMap<>());
+    }
+
+    private RememberingPlanner(Map<String, Results> queries, Map<List<Object>, List<Declaration>> plans) {
+        this.queries = queries;
+        this.plans = plans;
+        planner = new SqlPlanner().reading(queries);
+    }
+
+    @Override
+    public Planner reading(Map<String, Results> existing) {
+        return new RememberingPlanner(Map.copyOf(existing), plans);
+    }
 
     @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
@@ -30,6 +48,17 @@ public final class RememberingPlanner implements Planner {
 
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {
-        return plans.computeIfAbsent(List.of(List.copyOf(earlier), script), _ -> planner.plan(earlier, script));
+        return plans.computeIfAbsent(
+                List.of(List.copyOf(earlier), script, readBy(script)), _ -> planner.plan(earlier, script));
+    }
+
+    /** The other queries change from seed to seed, and don't matter to the plan. */
+    private Map<String, Results> readBy(String script) {
+        var read = new HashMap<>(queries);
+        List<Outline> statements = outline(script);
+        read.keySet()
+                .removeIf(name -> statements.stream()
+                        .noneMatch(statement -> statement.mentions().contains(name.toLowerCase(Locale.ROOT))));
+        return read;
     }
 }

@@ -15,6 +15,7 @@ public final class OnCall {
 
     private final SimulatedAdmin client;
     private final MachineOperations machines;
+    private final StackOperations stack;
     private final List<Runnable> operations = new ArrayList<>();
     private long stormEndNanos;
     private boolean rolling;
@@ -22,6 +23,7 @@ public final class OnCall {
     public OnCall(SimulatedCluster cluster, List<SimulatedSource> sources, TextCheck texts) {
         client = new SimulatedAdmin(cluster, texts);
         machines = new MachineOperations(client);
+        stack = new StackOperations(client);
         operations.addAll(machines.all());
         operations.addAll(new QueryOperations(client).all());
         operations.addAll(new SiteOperations(client, sources).all());
@@ -37,6 +39,8 @@ public final class OnCall {
                 client.within(length, client.dice.one(operations));
         client.within(length, this::look);
         client.within(length, this::look);
+        if (StackOperations.isIn(client.cluster.catalog()))
+            for (int left = MOST_OPERATIONS_A_STORM / 2; left > 0; left--) client.within(length, stack::any);
     }
 
     /** Whether every change of machines that was begun has been seen through. */

@@ -121,17 +121,18 @@ public final class Optimizer {
         return rewrite(rel, filters, kept.isEmpty() ? List.of(Exprs.NOTHING) : Lists.map(kept, all::get));
     }
 
-    /** Without the added columns that nothing reads, so a query's plan and tables stay the same when its stream grows. */
+    /** Without the added columns that nothing reads, so a query's plan and tables stay the same when its stream grows. Any column of a query's results may come and go. */
     private static Calc scan(Rel.Scan scan, List<Expr> filters, List<Expr> columns) {
         List<Field> fields = scan.schema().fields();
         List<Integer> used = Exprs.used(Lists.concat(filters, columns));
         int count = fields.size();
         while (fields.get(count - 1).added() && !used.contains(count - 1)) count--;
-        if (count == fields.size()) return new Calc(scan, filters, columns);
-        List<Integer> kept =
-                Lists.concat(Lists.upTo(count), Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
+        List<Integer> own =
+                Lists.filter(Lists.upTo(count), column -> !scan.readsResults() || column == 0 || used.contains(column));
+        if (own.size() == fields.size()) return new Calc(scan, filters, columns);
+        List<Integer> kept = Lists.concat(own, Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
         return new Calc(
-                new Rel.Scan(scan.stream(), new Schema(List.copyOf(fields.subList(0, count)))),
+                new Rel.Scan(scan.stream(), new Schema(Lists.map(own, fields::get))),
                 Lists.map(filters, filter -> Exprs.narrow(filter, kept)),
                 Lists.map(columns, column -> Exprs.narrow(column, kept)));
     }

@@ -8,6 +8,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
+import dev.braid.operators.plan.ResultInput;
 import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
@@ -62,6 +63,11 @@ public sealed interface Rel {
         @Override
         public List<Rel> inputs() {
             return List.of();
+        }
+
+        /** Whether the stream is a query's results, which belong to no source, site or region. */
+        public boolean readsResults() {
+            return ResultInput.queryOf(stream) != null;
         }
 
         public int siteColumn() {

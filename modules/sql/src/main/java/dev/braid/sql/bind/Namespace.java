@@ -22,6 +22,11 @@ public record Namespace(
     public Namespace with(String name, Relation relation) {
         var more = new TreeMap<>(relations);
         more.put(name, relation);
+        return with(more);
+    }
+
+    /** A copy with these relations in place of its own. */
+    public Namespace with(SortedMap<String, Relation> more) {
         return new Namespace(more, functions, ofEarlierRelease);
     }
 }

@@ -86,7 +86,8 @@ final class WindowBinder {
         if (time.size() != 1
                 || !RelLineage.isRowTime(input.rel(), input.rel().columnRefs().get(time.getFirst())))
             throw SqlNodes.refuse(
-                    argument("TIMECOL"), "a window goes by a stream's own ts, or by a column that holds THIS_SECOND()");
+                    argument("TIMECOL"),
+                    "a window goes by a stream's own ts, a query's window_time, or by a column that holds THIS_SECOND()");
         if (SqlNodes.name(call).equals(LATEST))
             return new Relation(new Rel.Latest(input.rel(), columns("KEY"), time.getFirst(), null), input.names());
         for (String name : input.names())

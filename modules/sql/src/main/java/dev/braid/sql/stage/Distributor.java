@@ -48,7 +48,7 @@ final class Distributor {
 
     private PlanStep place(Rel rel) {
         return switch (rel) {
-            case Rel.Scan scan -> scan(scan, List.of());
+            case Rel.Scan scan -> calc(Rel.Calc.of(scan));
             case Rel.Values values ->
                 new PlanStep(
                         new Operator.Values(values.types(), values.rows()),
@@ -79,7 +79,10 @@ final class Distributor {
     }
 
     private PlanStep calc(Rel.Calc calc) {
-        return compute(calc.input() instanceof Rel.Scan scan ? scan(scan, calc.filters()) : place(calc.input()), calc);
+        if (!(calc.input() instanceof Rel.Scan scan)) return compute(place(calc.input()), calc);
+        PlanStep rows = compute(scan(scan, calc.filters()), calc);
+        // Results are in one place already, so no region has a part of them.
+        return scan.readsResults() ? rows.movedTo(Scope.GLOBAL) : rows;
     }
 
     private static PlanStep compute(PlanStep input, Rel.Calc calc) {

@@ -2,6 +2,7 @@ package dev.braid.sql.stage;
 
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.ResultInput;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.Stage.Scope;
 import java.util.List;
@@ -48,7 +49,13 @@ record PlanStep(
     }
 
     boolean comesFromSites() {
-        return isEdge() && input().scope() == Scope.SITE;
+        return isEdge() && input().scope() == Scope.SITE && !input().readsResults();
+    }
+
+    private boolean readsResults() {
+        return source == null
+                ? inputs.stream().anyMatch(PlanStep::readsResults)
+                : ResultInput.queryOf(source.stream()) != null;
     }
 
     /** Whether it reads no stream. */
