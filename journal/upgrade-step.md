@@ -44,7 +44,7 @@ Readers of a younger table of the same definition get the oldest.
 
 | Stored | Two histories | So |
 | --- | --- | --- |
-| 0.5's one mark for expiry and for a cut by `retention_size`, which 0.6 took over | Rows expired everywhere, or one site was cut | The mark excuses nothing. A question over that time is refused with the bound to add. This takes back [an earlier fix](../checks/regressions/history/upgrade-takes-expiry-for-a-gap.md), which had traded a refusal for a wrong sum. |
+| 0.5's one mark for expiry and for a cut by `retention_size`, which 0.6 took over | Rows expired everywhere, or one site was cut | The mark excuses nothing, unless it lies just where 0.6 itself put it. A question over that time is refused with the bound to add. This takes back [an earlier fix](../checks/regressions/history/upgrade-takes-expiry-for-a-gap.md), which had traded a refusal for a wrong sum. |
 | Late rows of 0.4, with no time of arrival | They came within a query's lateness, or after it | A query that waits can't start before the upgrade. Counting them all, or none, would each be wrong for one history. |
 | Two overlapping batches of 0.2 | A resend that differs, or other rows | The step refuses until they have expired. Neither can be dropped, since both may have a receipt. |
 
@@ -58,3 +58,7 @@ Readers of a younger table of the same definition get the oldest.
 ## Checks
 
 `UpgradeTest` takes every recording through the step, and kills it after each write. `ReleasedDataTest` and `UpgradedTablesTest` run nodes on the result. `a19d894f-faults.zip` has plans that 0.5 really made.
+
+`checks/released-data/under-load.py` upgraded six real nodes from 0.6 while six probes sent 4,800 rows a second. One was killed before the mark, and one between the mark and the renames.
+The nodes were away for 19 s, both kills included. All 122 windows of four queries equalled the receipts at three nodes, and none that a console had had changed.
+From 0.5, where the table over sums got a new version, the same run had 121 right windows of each query.

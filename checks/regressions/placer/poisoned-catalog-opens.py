@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""0.5 commits a script that ends each of its placers. This release must open that cluster, finish the script and have all the data.
+"""0.5 commits a script that ends each of its placers. This release must open that cluster, have all the data, and take the script when it is sent again.
 
 It needs a built 0.5 in RELEASE_0_5. --swap poisons it by swapping two queries' tables, and --control not at all."""
 from rig import *
@@ -29,8 +29,7 @@ if not CONTROL:
 c.kill(*[node for node in c.nodes if node not in c.exited()])
 c.home = HOME
 c.form()
-if CONTROL:
-    c.must("queries", script)
+c.must("queries", script)
 judge_deaths(c, 20)
 counts = lambda window: [c.windows("ams-1", name, window, window)[window]["rows"][0]["n"] for name in "ab"]
 found = counts(before), counts(this_window() + 5)

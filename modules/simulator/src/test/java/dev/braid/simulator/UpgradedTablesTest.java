@@ -6,9 +6,13 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.lifecycle.Handovers;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
+import dev.braid.operators.plan.Planner;
 import dev.braid.upgrade.OwnerMark;
 import dev.braid.wire.Windows;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,10 +105,30 @@ class UpgradedTablesTest extends ScriptScenario {
         start(FILTERED);
         fillAndExpire();
 
-        upgrade((_, use) -> with(use, filtered(use)), name -> name.startsWith("replica/"));
+        upgrade(withTables((_, use) -> with(use, filtered(use))), name -> name.startsWith("replica/"));
 
         assertThat(world.runUntil(() -> newest().stoppedBecause() != null, Duration.ofSeconds(150)))
                 .isTrue();
+    }
+
+    @Test
+    void aReplacementThatWasUnderWayIsCalledOffAndTheQueryGoesOn() {
+        start(TABLE);
+        long keys = fillAndExpire();
+        Query old = newest();
+        var text = (Planner.DeclaredQuery)
+                PLANNER.plan(List.of(), STREAMS + query("other", TABLE)).getLast();
+        var replace = new Handover.Replace(Query.of(0, "q", text.sql(), text.plan(), Query.OPEN, cluster.topology));
+
+        upgrade(
+                draft -> Handovers.begin(
+                        draft.toState(), draft, Handover.planned("q", replace, now() + 3, draft.version)),
+                _ -> false);
+
+        assertThat(newest().sql()).isEqualTo(old.sql());
+        assertThat(countOf("q")).isEqualTo(keys);
+        run(text.sql());
+        assertThat(countOf("q")).isEqualTo(keys);
     }
 
     private boolean isPartial(String name) {
@@ -136,24 +161,26 @@ class UpgradedTablesTest extends ScriptScenario {
     }
 
     private void upgrade(BiFunction<Query, TableUse, TableUse> asStored) {
-        upgrade(asStored, _ -> false);
+        upgrade(withTables(asStored), _ -> false);
     }
 
-    private void upgrade(BiFunction<Query, TableUse, TableUse> asStored, Predicate<String> isLost) {
-        rewriteCatalog(
-                draft -> draft.queries.replaceAll(version -> version.withTables(version.tables().stream()
-                        .map(use -> asStored.apply(version, use))
-                        .toList())),
-                disk -> {
-                    disk.keySet().removeIf(isLost);
-                    disk.put(
-                            OwnerMark.FILE,
-                            new OwnerMark(OwnerMark.FORMAT - 1, "node").text().getBytes(StandardCharsets.UTF_8));
-                    try {
-                        return Upgrades.of(disk, PLANNER, scratch);
-                    } catch (IOException refusal) {
-                        throw new UncheckedIOException(refusal);
-                    }
-                });
+    private static Consumer<Draft> withTables(BiFunction<Query, TableUse, TableUse> asStored) {
+        return draft -> draft.queries.replaceAll(version -> version.withTables(version.tables().stream()
+                .map(use -> asStored.apply(version, use))
+                .toList()));
+    }
+
+    private void upgrade(Consumer<Draft> asStored, Predicate<String> isLost) {
+        rewriteCatalog(asStored, disk -> {
+            disk.keySet().removeIf(isLost);
+            disk.put(
+                    OwnerMark.FILE,
+                    new OwnerMark(OwnerMark.FORMAT - 1, "node").text().getBytes(StandardCharsets.UTF_8));
+            try {
+                return Upgrades.of(disk, PLANNER, scratch);
+            } catch (IOException refusal) {
+                throw new UncheckedIOException(refusal);
+            }
+        });
     }
 }

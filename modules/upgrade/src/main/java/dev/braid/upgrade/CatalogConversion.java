@@ -21,6 +21,9 @@ final class CatalogConversion implements Conversion {
     private static final String EDITION = "catalog/edition", STEPS = "catalog/steps", VOTE = "catalog/vote";
     private static final byte[] NOTHING = {};
 
+    /** How 0.6 left the two marks when it raised a retention of 20 minutes or more. */
+    private static final long MARKS_APART_IN_06 = 595;
+
     private final Planner planner;
 
     CatalogConversion(Planner planner) {
@@ -68,9 +71,9 @@ final class CatalogConversion implements Conversion {
     }
 
     private static void convert(Draft draft) {
-        // 0.5 had one mark for what had expired and for what a size limit had cut, and 0.6 took that over. So neither
-        // excuses a gap.
-        draft.keptFromWindow = 0;
+        // 0.5 had one mark for what had expired and for what a size limit had cut, and 0.6 took that over. Such a mark
+        // excuses no gap.
+        if (draft.expiredBeforeWindow - draft.keptFromWindow != MARKS_APART_IN_06) draft.keptFromWindow = 0;
         draft.queries.replaceAll(TableNames::renew);
     }
 }

@@ -200,6 +200,23 @@ class UpgradeTest {
     }
 
     @Test
+    void whatExpiredBeforeRelease06RaisedTheRetentionIsNot() throws IOException {
+        Recording.unpack("7e0386d6", "ams-0", folder);
+        long raisedIn = Recording.stored(folder).decode().catalog().firstInput() + 7200;
+        Recording.edit(folder, draft -> {
+            draft.keepWindows = 3600;
+            draft.expiredBeforeWindow = draft.toState().oldestInput(raisedIn);
+            draft.keptFromWindow = raisedIn + 5 - draft.keepWindows;
+            draft.keepWindows = 86_400;
+        });
+
+        Upgrade.run(folder, PLANNER);
+
+        assertThat(converted(folder).state().catalog().retainedFrom(raisedIn, raisedIn - 3600))
+                .isEqualTo(raisedIn - 3600);
+    }
+
+    @Test
     void aPlanOf03StaysIfOnlyThatCanReadItsTable() throws IOException {
         Recording.unpack("f52223d5-tables", "ams-0", folder);
         Recording.edit(

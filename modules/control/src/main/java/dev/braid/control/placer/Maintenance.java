@@ -53,7 +53,7 @@ final class Maintenance {
         long now = Windows.of(view.millis());
         if (draft.arrivalsFromWindow == Query.OPEN) draft.arrivalsFromWindow = now;
         // A new plan may be about to build its tables from all the input that is left.
-        if (state.handovers().stream().anyMatch(Handover::isReplan)) return;
+        if (state.handovers().stream().anyMatch(handover -> beginsATable(state, handover))) return;
         long fitsFrom =
                 state.topology().trios().stream().mapToLong(this::fitsFrom).reduce(0, Math::max);
         long keepWindows = Math.min(draft.keepWindows, Math.max(now - fitsFrom, ClusterFile.LEAST_KEEP_WINDOWS));
@@ -98,6 +98,14 @@ final class Maintenance {
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
         holdForRewinds(state, draft);
+    }
+
+    private static boolean beginsATable(ClusterState state, Handover handover) {
+        return handover.purpose() instanceof Handover.Replan(Query version, var _)
+                && state.newest(version.name()) instanceof Query stored
+                && version.tables().stream()
+                        .anyMatch(use -> stored.tables().stream()
+                                .noneMatch(old -> old.table().equals(use.table())));
     }
 
     /** A region that is away, like a query that nobody mends, holds its logs only while they have room. */
