@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
@@ -67,7 +68,7 @@ final class OverlapCheck implements Conversion {
     }
 
     /** False if some of its span was covered already. */
-    private static boolean cover(TreeMap<Long, Long> spans, Label batch) {
+    private static boolean cover(NavigableMap<Long, Long> spans, Label batch) {
         long from = batch.from(), until = batch.until();
         boolean isNew = true;
         for (var span = spans.floorEntry(until);
