@@ -16,7 +16,7 @@ def java(main, classpath):
 def functions(name, source):
     """Compiles a class of Java functions, for the nodes that start from now on."""
     open(name + ".java", "w").write("import dev.braid.operators.plan.UserFunction;\n" + source)
-    subprocess.run([java_home() + "/bin/javac", "-cp", HOME + "/modules/operators/target/classes", name + ".java"], check=True)
+    subprocess.run([java_home() + "/bin/javac", "-cp", HOME + "/build/lib/*", name + ".java"], check=True)
     subprocess.run([java_home() + "/bin/jar", "cf", "functions.jar", *glob.glob(name + ".class") + glob.glob(name + "$*.class")], check=True)
     os.environ["BRAID_CLASSPATH"] = os.path.abspath("functions.jar")
 
