@@ -24,6 +24,8 @@ The options below were weighed on paper. Only the chosen ones were built.
 | Take the time of the nodes that are up | The first design. A site that boots first on a wrong clock would infect the others. |
 | **Borrow their monotonic clocks** | Chosen. Every 10 s a node notes its own time against the boot id and uptime of its machine and five witnesses. Any one of them that stays up gives the node its own time back, and nobody's opinion spreads. A restart is the same case, with its own machine as the witness. |
 
+The note was first replaced by a rename, on the loop. That would have stalled a node within 10 s of its disk, and made a file vanish under a backup. It is now written in place, by the thread that syncs.
+
 If no such machine is left, a wrong clock and a long power cut are the same history, and the second must recover by itself. So the node takes the system's time, and notes the span as *skipped*.
 `NodeClock.keptFrom` steps over skips, so data is kept longer by the length of a power cut, once. That time is provisional for ten minutes, since machines often reach their time server only after the node has started.
 Without that, a cluster whose hardware clocks had stood still would have needed an operator after every power cut.

@@ -29,8 +29,7 @@ record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips) {
                 .findFirst();
     }
 
-    static TimeNote read(byte[] bytes) {
-        var in = new WireReader(bytes);
+    static TimeNote read(WireReader in) {
         if (in.u8() != VERSION) throw new MalformedException("the note of the time needs a newer release of Braid");
         long millis = in.i64();
         var anchors = new ArrayList<Anchor>();
@@ -41,12 +40,11 @@ record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips) {
         return new TimeNote(millis, anchors, skips);
     }
 
-    byte[] toBytes() {
-        var out = new WireWriter().u8(VERSION).i64(millis).varint(anchors.size());
+    void write(WireWriter out) {
+        out.u8(VERSION).i64(millis).varint(anchors.size());
         for (Anchor anchor : anchors)
             out.i64(anchor.uptime.boot()).i64(anchor.uptime.millis()).i64(anchor.millis);
         out.varint(skips.size());
         for (Skip skip : skips) out.i64(skip.fromWindow()).i64(skip.toWindow());
-        return out.toBytes();
     }
 }

@@ -5,7 +5,6 @@ import dev.braid.cluster.Topology;
 import dev.braid.node.clock.TimeNote.Anchor;
 import dev.braid.node.clock.Witnesses.Reading;
 import dev.braid.overlay.Messenger;
-import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.NodeClock;
@@ -43,7 +42,7 @@ public final class Timekeeper {
     private final Platform platform;
     private final Loop loop;
     private final NodeClock clock;
-    private final AtomicFile file;
+    private final NoteFile file;
     private final Witnesses witnesses;
     private final long startedNanos;
     private final Uptime startedAt;
@@ -65,11 +64,11 @@ public final class Timekeeper {
         this.platform = platform;
         loop = platform.loop();
         clock = loop.clock();
-        file = new AtomicFile(platform.disk(), "time");
+        file = new NoteFile(platform.disk());
         witnesses = new Witnesses(platform, self, messenger, () -> !isHeld || uncarried != null, this::hear);
         startedNanos = loop.nanos();
         startedAt = platform.host().uptime();
-        if (file.read() instanceof byte[] bytes) resume(TimeNote.read(bytes));
+        if (file.read() instanceof TimeNote note) resume(note);
     }
 
     /** A new node has nothing to guard until it has a catalog. */
@@ -212,7 +211,7 @@ public final class Timekeeper {
         var anchors = new ArrayList<>(List.of(new Anchor(uptime, now)));
         for (Reading reading : latest.values())
             anchors.add(new Anchor(reading.uptime(), now - millisSince(reading.nanos())));
-        file.write(new TimeNote(now, anchors, skips).toBytes(), _ -> {});
+        file.write(new TimeNote(now, anchors, List.copyOf(skips)));
     }
 
     /** How far ahead of this node's time a witness's uptime has carried that of the note. */
