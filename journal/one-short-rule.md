@@ -1,5 +1,6 @@
 # Closing by one short rule
 
+[Closing by lease](closing-by-lease.md) has since replaced the test of soundness, and the guesses about cuts and slow clocks.
 This replaces the rules of [Closing on evidence](closing-on-evidence.md), and keeps its read-through times and polls.
 
 ## The problem

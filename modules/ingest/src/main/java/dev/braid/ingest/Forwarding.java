@@ -5,7 +5,6 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Forwarded;
 import dev.braid.ingest.closing.ReadThrough;
-import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.store.Content;
 import dev.braid.overlay.Messenger;
@@ -37,6 +36,8 @@ final class Forwarding {
 
     /** Such a member is asked last until it answers. So often it is asked whether it is back, which holds no batch up. */
     private static final long RECHECK_NANOS = 2_000_000_000;
+
+    private static final long REFUSED_MILLIS = 2L * Ingest.MOST_FAILOVER_MILLIS;
 
     private static final long STAMP_NANOS = 10_000_000_000L;
 
@@ -86,13 +87,22 @@ final class Forwarding {
         } else new Save(trio, shard, offer, reply).begin();
     }
 
-    /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
-    WireWriter testify(String shard, Soundness reading) {
+    /** A request that may have been for another trio has been refused or lost here. */
+    void noteRefusal() {
+        failedAt = readThrough.nowAt();
+    }
+
+    /**
+     * Tells a trio how long ago the oldest request came that this node has not dealt with. A batch is dealt with once the trio has answered
+     * for it, and a refused one once its source has had time to go elsewhere.
+     */
+    WireWriter testify(String shard) {
         SequencedSet<Save> saves = unanswered.get(shard);
         long heldMillis =
                 saves == null || saves.isEmpty() ? 0 : (loop.nanos() - saves.getFirst().arrivedNanos) / 1_000_000;
         long now = readThrough.nowAt();
-        return reading.withForwarding(now - heldMillis, failedAt).write(now);
+        long throughAt = now - failedAt < REFUSED_MILLIS ? ReadThrough.NEVER : readThrough.at();
+        return new WireWriter().varint(Math.max(heldMillis, now - throughAt));
     }
 
     void serveSave(BiConsumer<Offer, Consumer<SaveOutcome>> shard, WireReader in, Consumer<WireWriter> reply) {

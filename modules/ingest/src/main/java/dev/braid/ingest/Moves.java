@@ -192,7 +192,6 @@ final class Moves {
         ask(move.oldShard(), move, answer -> {
             if (answer.holdsNobodyUp) blamelessMembers++;
             else if (isDue && answer.holdsARequest) witness.excuseThoseComingOver();
-            else if (isDue) witness.letThoseComingOverFailOver();
             sealedBefore.merge(move.oldShard(), answer.sealedBefore, Math::max);
             pulse.wake();
         });

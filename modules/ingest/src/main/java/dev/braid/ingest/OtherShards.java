@@ -1,7 +1,6 @@
 package dev.braid.ingest;
 
 import dev.braid.ingest.closing.OutageDetector;
-import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.closing.Tally;
 import dev.braid.ingest.link.Caller;
 import dev.braid.ingest.link.Calls;
@@ -15,21 +14,13 @@ import java.util.function.Supplier;
 
 /** How a member reaches the site's other shards, at this node or another: always by way of the node's loop. */
 final class OtherShards implements Offer.Carrier, Caller, OutageDetector.Siblings {
-    final ReceiptTime receiptTime;
-
     private final ShardLoop loop;
     private final Offer.Carrier carrier;
     private final Caller caller;
     private final Supplier<List<LocalShard>> siblings;
 
     /** The carrier, the caller and the siblings are for the node's loop. */
-    OtherShards(
-            ShardLoop loop,
-            Offer.Carrier carrier,
-            Caller caller,
-            Supplier<List<LocalShard>> siblings,
-            ReceiptTime receiptTime) {
-        this.receiptTime = receiptTime;
+    OtherShards(ShardLoop loop, Offer.Carrier carrier, Caller caller, Supplier<List<LocalShard>> siblings) {
         this.loop = loop;
         this.carrier = carrier;
         this.caller = caller;

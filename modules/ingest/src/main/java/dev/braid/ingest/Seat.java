@@ -5,7 +5,6 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
-import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.recovery.HighWater;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
@@ -30,7 +29,6 @@ final class Seat {
     /** All but the first. */
     private final List<LocalShard> further = new ArrayList<>();
 
-    private final ReceiptTime receiptTime = new ReceiptTime();
     private final TrioMember first;
     private @Nullable JoinedLog log;
     private Trio trio;
@@ -292,8 +290,7 @@ final class Seat {
                 loop,
                 carrier,
                 nodes.calls,
-                () -> shards.stream().filter(other -> other.number != number).toList(),
-                receiptTime);
+                () -> shards.stream().filter(other -> other.number != number).toList());
         shard.start(others, trio, catalog, this::shardChanged);
         return shard;
     }

@@ -1,7 +1,6 @@
 package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
@@ -39,7 +38,6 @@ final class ShardLoop {
     record Common(
             NodeId self,
             long machine,
-            Hearing hearing,
             LogBudget budget,
             AtomicLong cluster,
             AtomicBoolean doubtsCatalog) {}
@@ -52,7 +50,6 @@ final class ShardLoop {
 
     final Calls calls;
     final ReadThrough readThrough;
-    final Hearing hearing;
     final LogBudget budget;
     final FormerLogs formerLogs;
     final Map<String, TrioMember> members = new HashMap<>();
@@ -72,7 +69,6 @@ final class ShardLoop {
         self = common.self;
         this.messenger = messenger;
         this.readThrough = readThrough;
-        hearing = common.hearing;
         budget = common.budget;
         this.ways = ways;
         formerLogs = new FormerLogs(platform.disk());

@@ -11,9 +11,8 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Availability;
-import dev.braid.ingest.closing.Hearing;
+import dev.braid.ingest.closing.GracePeriod;
 import dev.braid.ingest.closing.ReadThrough;
-import dev.braid.ingest.closing.SeatlessWitness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.Label;
@@ -62,14 +61,13 @@ public final class TrioIngest implements Ingest {
     private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
     private static final String UNKNOWN = "this node doesn't know the site's trio yet";
     private static final long EXPIRY_NANOS = 60_000_000_000L;
-    private static final long CATALOG_CHECK_NANOS = 20_000_000;
+    private static final long CATALOG_CHECK_NANOS = 20_000_000, STALL_CHECK_NANOS = 250_000_000;
 
     private final Loop loop;
     private final Disk disk;
     private final LogBudget budget;
     private final NodeId self;
     private final ReadThrough readThrough;
-    private final Hearing hearing;
     private final ShardLoop ownLoop;
     private final ShardLoops loops;
     private final TreeMap<String, Seat> seats = new TreeMap<>();
@@ -82,7 +80,9 @@ public final class TrioIngest implements Ingest {
     private final long life;
     private final Forwarding forwarding;
     private @Nullable Catalog catalog;
-    private @Nullable SeatlessWitness seatless;
+    private boolean isListening;
+    private boolean isWatchingForStalls;
+    private long seenAt;
     private boolean isChecking;
     private Consumer<Consumer<Boolean>> catalogCheck = reply -> reply.accept(true);
 
@@ -92,11 +92,10 @@ public final class TrioIngest implements Ingest {
         loop = platform.loop();
         life = loop.random().nextLong();
         readThrough = new ReadThrough(loop);
-        hearing = new Hearing(loop, readThrough);
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
         var common = new ShardLoop.Common(
-                self, platform.host().hardware().machine(), hearing, budget, new AtomicLong(), new AtomicBoolean());
+                self, platform.host().hardware().machine(), budget, new AtomicLong(), new AtomicBoolean());
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -106,7 +105,6 @@ public final class TrioIngest implements Ingest {
                 this::serve);
         loops = new ShardLoops(ownLoop, messengers);
         forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
-        hearing.watch(() -> tellAll(TrioMember::wake));
     }
 
     /** Call before the first catalog. */
@@ -190,14 +188,7 @@ public final class TrioIngest implements Ingest {
         former.values().forEach(this::retire);
         seenOpen.addAll(firstSpans.keySet());
         if (!isChecking) checkShards();
-        boolean onlyForwards = seats.isEmpty()
-                && next.topology().trios().stream()
-                        .anyMatch(trio -> trio.inUse().contains(self));
-        if (onlyForwards && seatless == null) seatless = new SeatlessWitness(loop, readThrough, hearing);
-        else if (!onlyForwards && seatless != null) {
-            seatless.end();
-            seatless = null;
-        }
+        if (!isWatchingForStalls && seats.isEmpty()) watchForStalls();
     }
 
     private void take(Trio trio, @Nullable Seat held, Catalog next, TrioInput feed) {
@@ -247,6 +238,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void headsUp(String site, HeadsUp headsUp) {
+        noteRequest();
         if (!(findSite(site) instanceof Site found)) return;
         Buckets buckets = found.buckets();
         int bucket = buckets.bucketOf(headsUp.source().name());
@@ -255,6 +247,9 @@ public final class TrioIngest implements Ingest {
         // The batch that is pending may have begun before its bucket's last move.
         if (buckets.lastMoveBy(bucket, headsUp.until()) instanceof BucketMove move
                 && headsUp.until() - move.startMillis() <= Label.MAX_SPAN_MILLIS) passOn(headsUp, move.oldShard());
+        // The two trios may have agreed on a move before the catalog says so.
+        if (buckets.planned() instanceof BucketMove plan && plan.moves(bucket) && plan.startMillis() <= headsUp.until())
+            passOn(headsUp, plan.newShard());
     }
 
     private void passOn(HeadsUp headsUp, String shard) {
@@ -273,7 +268,7 @@ public final class TrioIngest implements Ingest {
 
     /** The shard here for a source's batch. Null if it has been forwarded or refused instead. */
     private @Nullable LocalShard route(String site, Offer offer, Consumer<SaveOutcome> reply) {
-        hearing.heard();
+        noteRequest();
         if (!(findSite(site) instanceof Site found)) {
             reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
             return null;
@@ -282,11 +277,7 @@ public final class TrioIngest implements Ingest {
             PostedBack.save(offer, found.buckets(), openTrios(site), this::carry, reply);
             return null;
         }
-        LocalShard shard = routeTo(Ingest.shardOf(found.buckets(), offer.batch()), offer, reply);
-        if (shard == null)
-            hearing.expectAnother(
-                    offer.source(), offer.batch().until() - offer.batch().from());
-        return shard;
+        return routeTo(Ingest.shardOf(found.buckets(), offer.batch()), offer, reply);
     }
 
     private @Nullable LocalShard routeTo(String name, Offer offer, Consumer<SaveOutcome> reply) {
@@ -419,7 +410,7 @@ public final class TrioIngest implements Ingest {
     @Override
     public void mayHaveStoodStill(long sinceNanos) {
         long millis = (loop.nanos() - sinceNanos) / 1_000_000, sinceAt = readThrough.nowAt() - millis;
-        if (Availability.isAStop(millis)) noteFailure(availability -> availability.wasStopped(sinceAt));
+        if (Availability.isAStop(millis)) tellAll(member -> member.availability.wasStopped(sinceAt));
     }
 
     @Override
@@ -429,12 +420,13 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void turnedAway() {
-        noteFailure(Availability::refusedUnknownSource);
+        forwarding.noteRefusal();
+        tellAll(member -> member.availability.refusedUnknownSource());
     }
 
     @Override
     public void turnedAway(String stream, String source) {
-        if (seatless != null) seatless.availability.refused();
+        forwarding.noteRefusal();
         for (Seat seat : seats.values()) seat.refused(new SourceId(stream, source), Windows.of(loop.wallMillis()));
     }
 
@@ -506,15 +498,33 @@ public final class TrioIngest implements Ingest {
         return new Seating(life, moves, fenced, lostMates, newDisks);
     }
 
-    private void noticeStall() {
-        if (seatless != null) seatless.noticeStop();
-        else if (!seats.isEmpty())
-            seats.firstEntry().getValue().first().peerWatch.wake();
+    private void noteRequest() {
+        readThrough.noteRequest();
+        if (!isListening) listen();
     }
 
-    private void noteFailure(Consumer<Availability> failure) {
-        if (seatless != null) failure.accept(seatless.availability);
-        tellAll(member -> failure.accept(member.availability));
+    /** Wakes the members when requests stop coming, so that they notice an outage in which no window ends. */
+    private void listen() {
+        long leftMillis = readThrough.requestAt() + GracePeriod.QUIET_MILLIS - readThrough.nowAt();
+        isListening = leftMillis > 0;
+        if (isListening) loop.schedule(leftMillis * 1_000_000, this::listen);
+        else tellAll(TrioMember::wake);
+    }
+
+    private void noticeStall() {
+        if (!seats.isEmpty()) seats.firstEntry().getValue().first().peerWatch.wake();
+        else if (isWatchingForStalls && Availability.isAStop(readThrough.nowAt() - seenAt))
+            readThrough.stoodStillSince(seenAt);
+        seenAt = readThrough.nowAt();
+    }
+
+    /** A node that takes batches though it is in no trio has no member to do that. */
+    private void watchForStalls() {
+        noticeStall();
+        isWatchingForStalls = seats.isEmpty()
+                && Objects.requireNonNull(catalog).topology().trios().stream()
+                        .anyMatch(trio -> trio.inUse().contains(self));
+        if (isWatchingForStalls) loop.schedule(STALL_CHECK_NANOS, this::watchForStalls);
     }
 
     private void tellAll(Consumer<TrioMember> news) {
@@ -585,7 +595,7 @@ public final class TrioIngest implements Ingest {
 
     private void serve(NodeId from, String name, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
         Seat seat = seats.get(Shard.trioOf(name));
-        if (request == Calls.Request.READ_THROUGH) testify(name, reply);
+        if (request == Calls.Request.READ_THROUGH) readThrough.refresh(() -> reply.accept(forwarding.testify(name)));
         else if (seat != null && seat.findShard(name) instanceof LocalShard shard)
             switch (request) {
                 case PARCEL -> reply.accept(forwarding.parcels.receive(in));
@@ -603,15 +613,5 @@ public final class TrioIngest implements Ingest {
                 case EXPORT_RANGE -> forwarding.serveRange(in, reply);
                 default -> throw new IllegalArgumentException(request + " from " + from + " is for a member");
             }
-    }
-
-    /** A node is asked how far it has read by trios that it isn't in, and any of its own can tell. */
-    private void testify(String shard, Consumer<WireWriter> reply) {
-        readThrough.refresh(() -> {
-            if (seatless != null) reply.accept(forwarding.testify(shard, seatless.soundness()));
-            else if (!seats.isEmpty())
-                reply.accept(forwarding.testify(
-                        shard, seats.firstEntry().getValue().first().soundness()));
-        });
     }
 }

@@ -13,15 +13,12 @@ import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Closer;
 import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.GracePeriod;
-import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.OutageDetector;
 import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Polls;
 import dev.braid.ingest.closing.ReadThrough;
-import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.closing.RequestWitness;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.copy.CopyReconciler;
@@ -124,8 +121,6 @@ final class TrioMember implements TrioPeer.Handler {
     private final NodeId self;
     private final String name;
     private final Heap.Room indexRoom;
-    private final Hearing hearing;
-    private final ReceiptTime receiptTime;
     private final Alarms alarms;
     final OutageDetector outages;
     private final Messenger messenger;
@@ -173,15 +168,13 @@ final class TrioMember implements TrioPeer.Handler {
         self = on.self;
         messenger = on.messenger;
         readThrough = on.readThrough;
-        hearing = on.hearing;
         indexRoom = platform.loop().heap().room(HeapUse.INGEST_INDEX);
         alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new TrioPeers(loop, on.common.machine());
 
-        receiptTime = others.receiptTime;
-        availability = new Availability(readThrough, hearing, receiptTime);
+        availability = new Availability(readThrough);
         store = new Store(platform, name, pulse::wake);
         catalogFence = new CatalogFence(loop, store, on.common.cluster().get());
         ticker = new Ticker(loop, pulse, peers, store.log());
@@ -216,9 +209,9 @@ final class TrioMember implements TrioPeer.Handler {
                 on.common.doubtsCatalog()::get);
         forwarders = new Forwarders(others, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
-        polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
+        polls = new Polls(peers, pulse, roster, forwarders, admission::supply, transfers::isBringing);
         outages = new OutageDetector(roster, polls, this::isIndexNearlyFull, others);
-        grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
+        grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, polls, outages);
         moves = new Moves(loop, pulse, others, others, name, catalog, peers, ledger, witness, this::isStoring);
         loads = new BucketLoads(loop, moves.buckets().count());
         crossings = new Crossings(
@@ -387,10 +380,6 @@ final class TrioMember implements TrioPeer.Handler {
 
     /** Saves a batch that its source has sent to this very node. */
     void take(Offer offer, Consumer<SaveOutcome> reply) {
-        Batch batch = offer.batch();
-        // A hedge says nothing of where the next batch will go.
-        if (batch.until() > roster.newestUntil(offer.source()))
-            hearing.expectAnother(offer.source(), batch.until() - batch.from());
         loop.atOneMoment(() -> save(offer, reply));
     }
 
@@ -467,11 +456,6 @@ final class TrioMember implements TrioPeer.Handler {
         });
     }
 
-    Soundness soundness() {
-        peerWatch.wake();
-        return availability.soundness();
-    }
-
     /** Whether no two members have been able to save a batch since this one started. */
     boolean isStartingTogether() {
         if (trioHasStarted) return false;
@@ -511,7 +495,7 @@ final class TrioMember implements TrioPeer.Handler {
             pulse.wake();
             return;
         }
-        peerWatch.heardFromPeer();
+        peerWatch.wake();
         peer.receive(envelope);
     }
 
@@ -586,7 +570,6 @@ final class TrioMember implements TrioPeer.Handler {
                 Math.max(0, loop.clock().keptFrom(Windows.of(siteMillis), catalog.keepWindows())),
                 siteMillis,
                 moves.buckets().newestPlan(),
-                receiptTime.recentMillis(readThrough.nowAt()),
                 catalogFence.mark(),
                 peers.ownMachine);
     }
@@ -653,7 +636,8 @@ final class TrioMember implements TrioPeer.Handler {
             case DISPUTE -> disputes.receive(peer, in);
             case ENDORSE -> endorsements.receive(peer, in, recovery.mayStore());
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
-            case EVIDENCE -> polls.receiveEvidence(peer, in);
+            case LEASES -> polls.receiveLeases(peer, in);
+            case SLOW_ANSWER -> witness.receiveSlowAnswer(in);
             case JUDGED -> closer.receiveJudged(peer, in);
             case HEADS_UP -> witness.hear(HeadsUp.read(in));
             case SPAN -> witness.receiveSpan(in);
@@ -680,7 +664,6 @@ final class TrioMember implements TrioPeer.Handler {
         recovery.step();
         refill.step(self.equals(trio.heir()));
         peerWatch.step(isStoring());
-        receiptTime.follow(peers.receiptMillis(), readThrough.nowAt());
         transfers.step();
         for (TrioPeer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();

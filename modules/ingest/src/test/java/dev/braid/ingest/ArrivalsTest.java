@@ -64,7 +64,7 @@ class ArrivalsTest {
 
     @Test
     void aSourceWhoseBacklogCameInTimeIsNotMissingFromADelayedWindow() {
-        site.addProbes(4, false);
+        site.addProbes(4, false).forEach(Probe::sendHeadsUps);
         site.run(5000).probes.getFirst().fallSilent(3000);
         site.run(15_000);
         assertThat(site.windows().values()).anyMatch(seal -> seal.missing() > 0);

@@ -3,7 +3,6 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -27,9 +26,6 @@ class AvailabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "A refusal that names nobody may have been of its batch, so it gets the long wait",
-            with = "less than: 1520L")
     void aSlowClockHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
         site.addProbes(9, false);
         Probe slow = site.run(3000).addProbe(0, false);
@@ -65,7 +61,7 @@ class AvailabilityTest {
 
     @Test
     void aSourceThatDiesDuringAHiccupCostsOnlyTheHiccupMore() {
-        site.addProbes(9, false);
+        site.addProbes(9, false).forEach(Probe::sendHeadsUps);
         long window = site.run(15_000).runToPhase(800).window();
         site.probes.getFirst().die();
         site.runToPhase(250).machine(0).pause();
@@ -78,7 +74,7 @@ class AvailabilityTest {
     void aDeadSourceOfABusyTrioCostsItsGraceAndTheQueue() {
         for (long queueMillis : new long[] {30, 200, 700}) {
             var other = new TestSite(queueMillis).start();
-            other.addProbes(12, false);
+            other.addProbes(12, false).forEach(Probe::sendHeadsUps);
             Arrays.fill(other.run(3000).parseMillis, queueMillis);
             other.run(3000).probes.getFirst().die();
             assertThat(other.run(15_000).worstDelayMillis(TestSite.FIRST_WINDOW))
@@ -117,8 +113,8 @@ class AvailabilityTest {
     }
 
     @Test
-    void soIsOneThatIsCutOffFromOneMemberAfterAnotherAlongWithItsOtherSenders() {
-        for (int cuts = 4; cuts <= 7; cuts++) {
+    void soIsOneThatIsCutOffFromOneMemberAfterAnotherForLessThanItsLease() {
+        for (int cuts = 1; cuts <= 3; cuts++) {
             var other = new TestSite(cuts).start();
             other.addProbes(30, false).forEach(probe -> probe.returnsHome = true);
             other.addProbe(0, true);
@@ -173,39 +169,23 @@ class AvailabilityTest {
         assertThat(SavingTest.late(site.run(2100).save(1, backlog))).isEmpty();
     }
 
-    /** While a member loses requests, a lag that a failover could explain is waited for. */
     @Test
-    void aClockThatStepsBackFurtherThanAnyFailoverHoldsWindowsOnlyForTheFailoverGrace() {
-        long window = stepBackAmidRefusals(6000);
-        assertThat(site.worstDelayMillis(window)).isGreaterThan(6000);
-        assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
-        Promises.check(site);
+    void aClockThatStepsBackHoldsWindowsOnlyUntilItsBudgetIsSpent() {
+        for (long millis : new long[] {2700, 6000}) {
+            var other = new TestSite(1).start();
+            long window = stepBackAmidRefusals(other, millis);
+            assertThat(other.worstDelayMillis(window)).isBetween(millis, millis + 20);
+            assertThat(other.worstDelayMillis(window + 35)).isLessThan(8);
+            Promises.check(other);
+        }
     }
 
-    @Test
-    void aClockThatStepsBackLessHoldsThemUntilEveryMemberHasBeenSoundForThatLong() {
-        long window = stepBackAmidRefusals(2700);
-        assertThat(site.run(20_000).worstDelayMillis(window)).isBetween(2700L, 2720L);
-        assertThat(site.worstDelayMillis(window + 30 + 11)).isLessThan(8);
-        Promises.check(site);
-    }
-
-    @Test
-    @ExpectedToFail(
-            because =
-                    "While a member loses requests, its lag passes for that of a probe which fails over with every batch",
-            with = "less than: 8L")
-    void aClockThatStepsBackHoldsWindowsOnlyForTheFailoverGrace() {
-        long window = stepBackAmidRefusals(2700);
-        assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
-    }
-
-    private long stepBackAmidRefusals(long millis) {
+    private static long stepBackAmidRefusals(TestSite site, long millis) {
         Probe probe = site.addProbes(9, false).getFirst();
         probe.atFault = true;
         long window = site.run(3000).window();
         probe.clockMillis = -millis;
-        for (int refusal = 0; refusal < 60; refusal++)
+        for (int refusal = 0; refusal < 100; refusal++)
             site.run(500).machine(0).run(() -> site.ingest(0).turnedAway());
         return window;
     }
@@ -273,7 +253,7 @@ class AvailabilityTest {
     }
 
     @Test
-    void aSourceThatDiesAfterItsMemberIsBackGetsTheLongWaitUntilThatHasBeenSoundForAsLong() {
+    void aSourceThatDiesAfterItsMemberIsBackHasTheSameLeaseHoweverLongThatHasBeen() {
         for (long soundMillis : new long[] {3000, 11_000}) {
             var other = new TestSite(1).start();
             other.addProbes(12, false).forEach(probe -> probe.returnsHome = true);
@@ -281,9 +261,7 @@ class AvailabilityTest {
             other.run(3000).machine(2).start();
             long window = other.run(soundMillis).window();
             other.probes.get(2).die();
-            long delayMillis = other.run(12_000).worstDelayMillis(window);
-            if (soundMillis > 10_000) assertThat(delayMillis).isBetween(500L, 520L);
-            else assertThat(delayMillis).isBetween(6000L, 7000L);
+            assertThat(other.run(12_000).worstDelayMillis(window)).isBetween(10_000L, 10_020L);
         }
     }
 

@@ -107,7 +107,7 @@ class AwaitedSourcesTest {
 
     private static TestSite resendAsAMemberReturnsEmpty(int secondsAfterDeath) {
         var site = new TestSite(secondsAfterDeath).start();
-        Probe probe = site.addProbes(6, false).getFirst();
+        Probe probe = site.addProbes(6, false).getFirst().sendHeadsUps();
         site.run(20_000).runToPhase(300);
         probe.die();
         site.run(1000L * secondsAfterDeath).machine(0).kill();

@@ -51,7 +51,7 @@ class BoundedWaitsTest {
 
     @Test
     void aResendAfterAPowerCutDoesNotMakeADeadSourceAwaitedAgain() {
-        Probe probe = site.addProbes(6, false).getFirst();
+        Probe probe = site.addProbes(6, false).getFirst().sendHeadsUps();
         site.run(3000).runToPhase(300);
         probe.die();
         site.run(4000).world.machines().forEach(Machine::losePower);
@@ -65,7 +65,7 @@ class BoundedWaitsTest {
     void aResendToAMemberThatLostItsDiskDoesNotMakeADeadSourceAwaitedAgain() {
         for (int seconds = 3; seconds < 12; seconds++) {
             var other = new TestSite(seconds).start();
-            Probe probe = other.addProbes(6, false).getFirst();
+            Probe probe = other.addProbes(6, false).getFirst().sendHeadsUps();
             other.run(3000).runToPhase(300);
             probe.die();
             other.run(1000L * seconds).machine(0).kill();
@@ -94,10 +94,12 @@ class BoundedWaitsTest {
     @Test
     void theBacklogOfASourceThatARestartedTrioHasForgottenDoesNotMakeItAwaitedAgain() {
         site.addProbes(6, false);
+        site.declaredMillis = 1;
         long start = site.run(3000).runToPhase(0).world.millis();
         site.run(250).save(0, TestSite.batch("a", start, start + 250, false, 1));
         site.run(9000).world.machines().forEach(Machine::losePower);
         site.world.machines().forEach(Machine::start);
+        site.declaredMillis = 0;
         long window = site.run(1500).window();
         site.save(0, TestSite.batch("a", start + 250, start + 2000, false, 1));
         assertThat(site.run(12_000).worstDelayMillis(window)).isLessThan(8);

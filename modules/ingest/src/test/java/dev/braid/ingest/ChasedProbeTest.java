@@ -10,18 +10,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whichever node a probe turns to is cut off from its senders just then. The probe waits 3 s at each. See journal/saturated-closing.md. */
 class ChasedProbeTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 7})
+    @ValueSource(ints = {1, 3, 7, 8})
     void itIsOnTimeIfItReachesANodeWithinFailoverGrace(int othersAtEachNode) {
         for (long phase = 0; phase < 1000; phase += 250)
             assertThat(chase(siteWith(othersAtEachNode).runToPhase(phase + 240), 3)
                             .lateWindows())
                     .isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {4, 6, 9})
-    void cutsThatEachTakeEightSendersLengthenItsWait(int cuts) {
-        assertThat(chase(siteWith(8).runToPhase(990), cuts).lateWindows()).isEmpty();
     }
 
     /** The nodes get the same requests as when it has died, and the other probes have each tried another node for a while. */

@@ -39,7 +39,7 @@ class ClosingTest {
 
     @Test
     void aSourceThatDiesIsGivenUpOnAfterTheGraceAndOnlyOnce() {
-        site.addProbes(9, false);
+        site.addProbes(9, false).forEach(Probe::sendHeadsUps);
         long window = site.run(3000).runToPhase(300).window();
         site.probes.getFirst().die();
         assertThat(site.run(5000).worstDelayMillis(window)).isBetween(500L, 520L);
@@ -51,7 +51,7 @@ class ClosingTest {
 
     @Test
     void aSourceThatComesBackIsAwaitedAgain() {
-        Probe probe = site.addProbes(9, false).getFirst();
+        Probe probe = site.addProbes(9, false).getFirst().sendHeadsUps();
         long window = site.run(3000).runToPhase(300).window();
         probe.fallSilent(3000);
         site.run(5000).runToPhase(600);
@@ -160,14 +160,14 @@ class ClosingTest {
     }
 
     @Test
-    void aSourceWithASlowClockCostsOneGrace() {
+    void aSourceWithASlowClockHoldsOneWindowForLessThanTwoGraces() {
         site.addProbes(9, false);
         Probe slow = site.run(15_000).addProbe(0, false);
         slow.clockMillis = -2700;
         slow.atFault = true;
         site.addProbe(1, false).clockMillis = 1900;
         long window = site.window();
-        assertThat(site.run(10_000).worstDelayMillis(window)).isLessThan(520);
+        assertThat(site.run(10_000).worstDelayMillis(window)).isLessThan(1000);
         assertThat(site.worstDelayMillis(window + 1)).isLessThan(8);
         Promises.check(site);
     }

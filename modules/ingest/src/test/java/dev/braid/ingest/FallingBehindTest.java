@@ -36,7 +36,7 @@ class FallingBehindTest {
     @Test
     void aSourceThatWasGivenUpOnHoldsNoWindowUntilItHasReachedThePresent() {
         TestSite site = steady(1);
-        Probe back = oneAtATime(site);
+        Probe back = oneAtATime(site).sendHeadsUps();
         site.run(3000).probes.getLast().fallSilent(5000);
         back.queueMillis = 200;
         // The site falls further behind than the source is, and then catches up with the present.
@@ -56,25 +56,25 @@ class FallingBehindTest {
     void aSourceThatCouldNotKeepUpWithAnySiteIsGivenUpOn() {
         for (long syncMillis : new long[] {1, SLOW_SYNC_MILLIS}) {
             TestSite site = steady(syncMillis);
-            Probe probe = oneAtATime(site);
+            Probe probe = oneAtATime(site).sendHeadsUps();
             syncIn(site.run(3000), syncMillis);
             probe.queueMillis = 400;
             long window = site.window();
-            assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(2000);
+            assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(3000);
             assertThat(probe.lateWindows()).isNotEmpty();
         }
     }
 
     @Test
-    void besideProbesThatHerdItCostsNoMoreThanTheLongWait() {
+    void ifItDeclaresNothingItHoldsWindowsUntilItsBudgetIsSpent() {
         for (long syncMillis : new long[] {1, SLOW_SYNC_MILLIS}) {
             TestSite site = herding(syncMillis);
             Probe probe = oneAtATime(site);
             syncIn(site.run(3000), syncMillis);
             probe.queueMillis = 400;
             long window = site.window();
-            assertThat(site.run(30_000).worstDelayMillis(window)).isLessThan(10_000);
-            assertThat(site.worstDelayMillis(window + 15)).isLessThan(2000);
+            assertThat(site.run(100_000).worstDelayMillis(window)).isLessThan(25_000);
+            assertThat(site.worstDelayMillis(window + 60)).isLessThan(2000);
             assertThat(probe.lateWindows()).isNotEmpty();
         }
     }
@@ -82,7 +82,7 @@ class FallingBehindTest {
     @Test
     void aClockThatDriftsBackIsGivenUpOn() {
         TestSite site = steady(1);
-        Probe probe = site.addProbe(0, false);
+        Probe probe = site.addProbe(0, false).sendHeadsUps();
         long window = site.run(3000).window();
         for (int step = 0; step < 150; step++) site.run(200).probes.getLast().clockMillis -= 20;
         assertThat(site.worstDelayMillis(window)).isLessThan(1100);
@@ -145,7 +145,7 @@ class FallingBehindTest {
             for (boolean wasRight : new boolean[] {false, true}) {
                 TestSite site = steady(1);
                 List<Probe> slow = site.addProbes(3, false);
-                slow.forEach(probe -> probe.returnsHome = true);
+                slow.forEach(probe -> probe.sendHeadsUps().returnsHome = true);
                 if (wasRight) site.run(3000);
                 slow.forEach(probe -> probe.clockMillis = clockMillis);
                 long window = site.run(15_000 - clockMillis).window();
@@ -267,7 +267,7 @@ class FallingBehindTest {
     @Test
     void aBusySiteGetsRidOfASlowClockThatWasAwaitedWhenItRestarted() {
         var site = new TestSite(1).start();
-        site.addProbes(31, false).getLast().clockMillis = -4000;
+        site.addProbes(31, false).getLast().sendHeadsUps().clockMillis = -4000;
         for (Probe probe : site.probes) {
             probe.lanes = 1;
             probe.batchMillis = 200;
@@ -382,6 +382,7 @@ class FallingBehindTest {
 
     /** Returns the end of the window whose last batch has not been sent. */
     private static long sendUntilTheLastQuarter(TestSite site) {
+        site.declaredMillis = 1;
         long start = site.runToPhase(0).world.millis();
         for (long until = start + 250; until < start + 3000; until += 250)
             site.run(until - site.world.millis()).save(0, quarter(until));

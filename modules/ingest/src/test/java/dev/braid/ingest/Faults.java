@@ -36,7 +36,11 @@ final class Faults {
             machine.disk().syncNanos = random.nextInt(6) == 0 ? 30_000_000 : 1_000_000;
         site.start();
         for (Probe probe : site.addProbes(random.nextInt(8), false))
-            if (random.nextBoolean()) probe.declare(random.nextBoolean() ? 50 : random.nextInt(50, 2000));
+            if (random.nextBoolean()) {
+                int failoverMillis = random.nextBoolean() ? 50 : random.nextInt(50, 2000);
+                if (site.probes.indexOf(probe) % 2 == 0) probe.declare(failoverMillis);
+                else probe.sendHeadsUps(failoverMillis);
+            }
         site.addProbes(random.nextInt(4), true);
         if (churning) site.addProbes(6, false);
         if (mover != null) {

@@ -311,7 +311,7 @@ class MembershipTest {
         for (int i = 0; i < 18; i++) site.addProbe(i % 3, false);
         site.run(15_000).machine(3).pause();
         site.run(6000).machine(3).resume();
-        site.addProbes(18, false);
+        site.addProbes(18, false).forEach(Probe::sendHeadsUps);
         site.run(15_000);
         assertThat(probe.lateWindows()).isEmpty();
 

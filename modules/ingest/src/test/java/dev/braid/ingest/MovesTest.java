@@ -130,6 +130,7 @@ class MovesTest {
     @Test
     void aSourceThatMakesUpTheMovesWindowWithinTheLatenessIsNotMissingFromIt() {
         site.addProbes(30, false).forEach(probe -> probe.returnsHome = true);
+        site.declaredMillis = 1;
         long at = move(OLD);
         for (long until = at - 3800; until < at + 1000; until += 250)
             runTo(until).save(0, batch("a", until - 250, until, false, 1));

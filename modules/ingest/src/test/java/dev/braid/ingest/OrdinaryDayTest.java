@@ -47,7 +47,9 @@ class OrdinaryDayTest {
         for (int left = random.nextInt(3, 7); left > 0; left--) {
             Probe probe = site.addProbe(random.nextInt(3), false);
             probe.batchMillis = batchMillis;
-            if (random.nextBoolean()) probe.failoverMillis = (int) FAILOVER_MILLIS;
+            if (!random.nextBoolean()) continue;
+            if (seed % 2 == 0) probe.failoverMillis = (int) FAILOVER_MILLIS;
+            else probe.sendHeadsUps((int) FAILOVER_MILLIS).hedgeMillis = 50;
         }
         Probe dying = site.probes.getFirst();
         long first = site.run(13_000 + random.nextLong(1000)).window();

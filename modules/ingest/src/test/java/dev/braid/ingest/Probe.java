@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Probe {
     private static final Logger LOG = LoggerFactory.getLogger(Probe.class);
     private static final long HEDGE_MILLIS = 50, LONGEST_HEDGE_MILLIS = 250, TIMEOUT_MILLIS = 3000, RETRY_MILLIS = 100;
+    private static final long HEADS_UP_MILLIS = 100;
 
     /** A batch and its first receipt. */
     static final class Sent {
@@ -39,6 +40,9 @@ final class Probe {
     int failoverMillis;
 
     long hedgeMillis = HEDGE_MILLIS;
+
+    /** What its heads-ups ask for, or 0 if it sends none. */
+    int headsUpMillis;
 
     /** How long its requests queue before a node sees them. */
     long queueMillis;
@@ -79,8 +83,11 @@ final class Probe {
     private final boolean naive;
     private final ArrayDeque<Sent> backlog = new ArrayDeque<>();
     private int inFlight;
+    private int receipted;
+    private long warnedUntil;
     private long until;
     private long silentUntilMillis;
+    private boolean isWarningNext;
     private boolean leaving;
     private boolean stopped;
     private boolean vanished;
@@ -96,7 +103,19 @@ final class Probe {
     /** Promises to hedge within so long, and takes all of that time. */
     Probe declare(int millis) {
         hedgeMillis = failoverMillis = millis;
+        headsUpMillis = 0;
         return this;
+    }
+
+    /** Declares 0, and asks for the time in which it hedges only when a window lacks a receipt. */
+    Probe sendHeadsUps(int millis) {
+        failoverMillis = 1;
+        hedgeMillis = headsUpMillis = millis;
+        return this;
+    }
+
+    Probe sendHeadsUps() {
+        return sendHeadsUps((int) HEDGE_MILLIS);
     }
 
     void leave() {
@@ -150,12 +169,30 @@ final class Probe {
         sent.add(new Sent(batch));
         backlog.add(sent.getLast());
         pump();
+        if (headsUpMillis > 0) after(HEADS_UP_MILLIS, this::warn);
         after(until + batchMillis - clockMillis - site.world.millis(), () -> {
             if (stopped) return;
             stopped = leaving;
             until += batchMillis;
             emit(TestSite.batch(name, until - batchMillis, until, leaving, rows));
         });
+    }
+
+    private void warn() {
+        while (receipted < sent.size() && sent.get(receipted).receipt != null) receipted++;
+        long now = site.world.millis() + clockMillis, ended = Windows.startMillis(Windows.of(now));
+        if (receipted == sent.size() || vanished) return;
+        Batch oldest = sent.get(receipted).batch;
+        if (oldest.until() > now - HEADS_UP_MILLIS) return;
+        if (!isWarningNext)
+            after(ended + Windows.LENGTH_MILLIS - now, () -> {
+                isWarningNext = false;
+                warn();
+            });
+        isWarningNext = true;
+        if (oldest.from() >= ended || warnedUntil == ended || site.world.millis() < silentUntilMillis) return;
+        warnedUntil = ended;
+        for (int target = 0; target < site.ids.size(); target++) site.sendHeadsUp(target, name, ended, headsUpMillis);
     }
 
     private void pump() {

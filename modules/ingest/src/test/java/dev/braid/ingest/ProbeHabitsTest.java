@@ -33,7 +33,7 @@ class ProbeHabitsTest {
         for (long phase = 50; phase < 1000; phase += 100) {
             TestSite site = new TestSite(phase).start().run(1000);
             site.addProbes(9, false);
-            Probe probe = site.addProbe(0, true);
+            Probe probe = site.addProbe(0, false).sendHeadsUps();
             probe.batchMillis = 1000;
             probe.phaseMillis = phase;
             assertThat(site.run(8000).probes.getLast().lateWindows()).isEmpty();
@@ -141,7 +141,7 @@ class ProbeHabitsTest {
         site.addProbes(12, false).getFirst().fallSilent(20_000);
         site.addProbe(0, false).batchMillis = 5000;
         site.addProbe(1, false).clockMillis = -3000;
-        Probe unsteady = site.addProbe(2, false);
+        Probe unsteady = site.addProbe(2, false).sendHeadsUps();
         for (int turn = 0; turn < 8; turn++) site.run(5000).probes.getLast().fallSilent(2000);
         assertThat(warnings(site, "ingest-sources-late"))
                 .satisfiesExactlyInAnyOrder(
@@ -210,6 +210,8 @@ class ProbeHabitsTest {
         // It keeps up even if every batch goes to a failed node first.
         long mostMillis = Math.min(probe.lanes * probe.batchMillis * 4 / 5, 3 * Windows.LENGTH_MILLIS - 100);
         probe.hedgeMillis = random.nextLong(50, mostMillis);
-        if (random.nextBoolean()) probe.declare((int) probe.hedgeMillis);
+        if (!random.nextBoolean()) return;
+        if (probe.hedgeMillis % 2 == 0) probe.declare((int) probe.hedgeMillis);
+        else probe.sendHeadsUps((int) probe.hedgeMillis);
     }
 }

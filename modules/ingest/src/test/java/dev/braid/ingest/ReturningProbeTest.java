@@ -56,6 +56,7 @@ class ReturningProbeTest {
         }
         syncIn(syncMillis);
         Probe probe = site.addProbe(0, true);
+        probe.failoverMillis = 3000;
         probe.batchMillis = batchMillis;
         probe.phaseMillis = batchMillis * 4 / 5;
         site.run(13_000);

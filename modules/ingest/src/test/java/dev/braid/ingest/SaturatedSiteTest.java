@@ -3,7 +3,6 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
-import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -48,9 +47,6 @@ class SaturatedSiteTest {
 
     /** As when a pool of connections serves its waiters in no order. */
     @Test
-    @ExpectedToFail(
-            because = "While the others are punctual, the nodes see the same as if it had died",
-            with = "its late windows")
     void norIfItAloneQueuesWhereNoNodeSeesIt() {
         TestSite site = new TestSite(1).start();
         Probe unlucky = site.addProbes(30, false).getFirst();
@@ -116,6 +112,8 @@ class SaturatedSiteTest {
             probe.lanes = lanes;
             probe.batchMillis = batchMillis;
             probe.failoverMillis = sound.contains(probe) && random.nextBoolean() ? 0 : 500;
+            if (probe.failoverMillis > 0 && site.probes.indexOf(probe) % 2 == 0)
+                probe.sendHeadsUps(500).hedgeMillis = 50;
             probe.pools = pools;
         };
         site.probes.forEach(setUp);

@@ -27,7 +27,7 @@ class ShardsTest {
     void theDeathOfAShardsOnlySourceIsNoOutage() {
         startWithTwoShards();
         addProbes(FIRST, 6, false);
-        Probe only = addProbes(SECOND, 1, false).getFirst();
+        Probe only = addProbes(SECOND, 1, false).getFirst().sendHeadsUps();
         long first = site.run(15_000).window();
         only.die();
         site.run(5000);
@@ -44,6 +44,7 @@ class ShardsTest {
         startWithTwoShards();
         addProbes(FIRST, 12, false);
         List<Probe> dying = addProbes(SECOND, 9, false).subList(0, 5);
+        dying.forEach(Probe::sendHeadsUps);
         long first = site.run(15_000).window();
         dying.forEach(Probe::die);
         site.run(15_000);
@@ -110,7 +111,9 @@ class ShardsTest {
         site.run(3000);
         long moveMillis = mover.planAll(FIRST);
         site.publish();
-        Probe newcomer = site.run(moveMillis - 1000 - site.world.millis()).addProbe(0, false);
+        Probe newcomer = site.run(moveMillis - 1000 - site.world.millis())
+                .addProbe(0, false)
+                .sendHeadsUps();
         long window = site.run(5000).runToPhase(900).window();
         newcomer.die();
 

@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,6 @@ class StalledProbeTest {
     }
 
     @Test
-    @ExpectedToFail(because = "Until it sends, the nodes see the same as if it had died", with = "its late windows")
     void andAfterHalfASecond() {
         assertThat(lateWindowsAfterAStallOf(500)).as("its late windows").isEmpty();
     }

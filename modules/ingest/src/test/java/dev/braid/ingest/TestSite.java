@@ -19,6 +19,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.ingest.SealedLog.SealedWindow;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.transport.OverlayRelay;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
@@ -100,6 +101,9 @@ final class TestSite {
     final Set<Machine> damaged = new HashSet<>();
     /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
     boolean requestsVanish;
+
+    /** What the batches that a test sends by itself declare, or 0. */
+    int declaredMillis;
 
     /** How long each node's requests wait for its parsers. */
     final long[] parseMillis;
@@ -356,7 +360,7 @@ final class TestSite {
 
     /** Sends a batch once. A dead node refuses the connection, and a frozen or unreachable one says nothing. */
     void send(int node, String stream, Batch batch, Consumer<SaveOutcome> reply) {
-        send(node, stream, batch, 0, reply);
+        send(node, stream, batch, declaredMillis, reply);
     }
 
     void send(int node, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
@@ -374,6 +378,14 @@ final class TestSite {
                                                 batch,
                                                 failoverMillis,
                                                 outcome -> cross(node, () -> reply.accept(outcome)))));
+        });
+    }
+
+    /** Sends a heads-up once. It waits for no parser. */
+    void sendHeadsUp(int node, String source, long until, int failoverMillis) {
+        var headsUp = new HeadsUp(new SourceId(STREAM, source), until, failoverMillis);
+        cross(node, () -> {
+            if (machine(node).isUp()) machine(node).run(() -> ingest(node).headsUp(SITE, headsUp));
         });
     }
 

@@ -270,7 +270,14 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                 || prelude == Prelude.ROLLING_RESTART
                 || prelude == Prelude.ORDINARY_DAY
                 || random.nextBoolean())
-            return number % 2 == 0 ? SimulatedSource.Manner.DECLARING : SimulatedSource.Manner.HEDGING;
+            return switch (number % 4) {
+                case 0, 2 -> SimulatedSource.Manner.DECLARING;
+                case 1 -> SimulatedSource.Manner.HEDGING;
+                default ->
+                    prelude == Prelude.NONE && settings.storms() > 0
+                            ? SimulatedSource.Manner.LAZY
+                            : SimulatedSource.Manner.HEDGING;
+            };
         return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE
                 ? SimulatedSource.Manner.FLAKY
                 : new Dice(random).one(SimulatedSource.Manner.PLAIN);

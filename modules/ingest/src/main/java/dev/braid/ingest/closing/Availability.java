@@ -15,8 +15,7 @@ public final class Availability {
     private static final long WAKING_MILLIS = 2000;
 
     final ReadThrough readThrough;
-    final Hearing hearing;
-    final ReceiptTime receiptTime;
+    long peerFailedAt = ReadThrough.NEVER;
 
     /** The time in which it could save nothing. */
     private final Gaps downtime;
@@ -31,10 +30,8 @@ public final class Availability {
     private long doubtedAt;
     private long troubledAt;
 
-    public Availability(ReadThrough readThrough, Hearing hearing, ReceiptTime receiptTime) {
+    public Availability(ReadThrough readThrough) {
         this.readThrough = readThrough;
-        this.hearing = hearing;
-        this.receiptTime = receiptTime;
         shutOutAt = doubtedAt = troubledAt = readThrough.nowAt();
         downtime = new Gaps(shutOutAt, 0);
         failures = new Gaps(shutOutAt, PeerWatch.FAILURE_MILLIS);
@@ -49,17 +46,6 @@ public final class Availability {
     /** Whether sources may abandon requests that go unread for so long. */
     public static boolean isAStop(long millis) {
         return millis > PeerWatch.FAILURE_MILLIS;
-    }
-
-    public Soundness soundness() {
-        long failedAt = Math.min(nowAt(), Math.max(failures.lastUntilAt(), refusedAt));
-        return new Soundness(
-                readThrough.at(),
-                failedAt,
-                hearing.deafUntilAt(),
-                hearing.quietUntilAt(),
-                hearing.resumedAt(),
-                hearing.requestAt());
     }
 
     /** Whether the member is still reading what came while its process stood still. */
@@ -95,6 +81,11 @@ public final class Availability {
         return Math.min(at, Math.max(at, queueMeasuredAt) - queueMillis());
     }
 
+    /** How long a request now waits before ingest has it. */
+    long lagMillis() {
+        return Math.max(readThrough.lagNanos() / 1_000_000, readThrough.stalledMillis());
+    }
+
     long refusedAt() {
         return refusedAt;
     }
@@ -116,11 +107,6 @@ public final class Availability {
     void shutOut(long fromAt, long untilAt) {
         shutOutAt = Math.max(shutOutAt, untilAt);
         fail(fromAt, untilAt);
-    }
-
-    /** A source may meet one cut after another, at each node that it turns to. So each starts the long wait again. */
-    void cutFromSenders() {
-        failures.add(readThrough.at() - Hearing.BRIEF_CUT_MILLIS, readThrough.at());
     }
 
     long shutOutAt() {
@@ -145,13 +131,8 @@ public final class Availability {
         troubledAt = nowAt();
     }
 
-    /** Whether the site may be why a batch has come so long after its end. */
-    boolean mayHaveHeldUp(long lagMillis) {
-        return wasTroubledWithin(lagMillis / 2) || readThrough.lagNanos() / 1_000_000 > lagMillis / 2;
-    }
-
     boolean wasTroubledWithin(long millis) {
-        return nowAt() - Math.max(troubledAt, doubtedAt) < millis;
+        return nowAt() - Math.max(Math.max(troubledAt, peerFailedAt), doubtedAt) < millis;
     }
 
     /** How much of the long wait has run between two moments. */

@@ -26,7 +26,7 @@ public record Culprits(
         long lagMillis = 0;
         for (Source source : sources) {
             Habits habits = source.habits;
-            if (habits.hasHeldWindows(nowAt) && source.declaration.millis() == 0) undeclared.add(source.id);
+            if (habits.hasHeldWindows(nowAt) && source.lease.declaredMillis == 0) undeclared.add(source.id);
             if (!source.awaited && habits.lagsSteadily(nowAt)) {
                 if (behind.isEmpty()) lagMillis = habits.lagMillis();
                 behind.add(source.id);

@@ -1,5 +1,7 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.closing.Lease.Remainder;
+import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
@@ -8,14 +10,16 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The wait of a window that has ended for the sources that haven't covered it, until the evidence allows giving up. */
+/** The wait of a window that has ended for the sources that haven't covered it, until two members agree that their leases have run out. */
 public final class GracePeriod {
     /** The sources that a window waits for, and the rule under which the longest wait runs. */
     public record Wait(List<SourceId> sources, Rule rule) {}
@@ -25,11 +29,15 @@ public final class GracePeriod {
 
     private static final Logger LOG = LoggerFactory.getLogger(GracePeriod.class);
 
-    /** How often a waiting member measures its read-through time, and the longest between two looks at the evidence. */
-    private static final long MARKER_MILLIS = 10, LOOK_MILLIS = 50;
+    /** How soon a waiting member looks again at what is about to change, and at the leases. */
+    private static final long RETRY_MILLIS = 10, LOOK_MILLIS = 50;
 
     private static final long NOTABLE_WAIT_MILLIS = 1500;
-    private static final long NOT_CHECKING = Long.MAX_VALUE;
+
+    /** A shorter cut loses no more than one segment, which TCP sends again after 200 ms. */
+    public static final long QUIET_MILLIS = 180;
+
+    private static final Comparator<Remainder> BY_LENGTH = Comparator.comparingLong(Remainder::millis);
 
     private final Loop loop;
     private final Pulse pulse;
@@ -38,7 +46,6 @@ public final class GracePeriod {
     private final Roster roster;
     private final Availability availability;
     private final PeerWatch peerWatch;
-    private final RequestWitness witness;
     private final Polls polls;
     private final OutageDetector outages;
 
@@ -48,12 +55,12 @@ public final class GracePeriod {
     private boolean measuring;
     private Rule rule = Rule.GRACE;
     private final Set<Rule> loggedRules = EnumSet.noneOf(Rule.class);
-    private long beganAt;
+    private long beganAt, pingedAt;
 
-    /** Since when a source has been overdue for this window. */
+    /** When some lease was last seen to be running here. */
+    private long leasedAt;
+
     private Loop.@Nullable Timer timer;
-
-    private long checkingSinceAt = NOT_CHECKING;
 
     public GracePeriod(
             Loop loop,
@@ -62,7 +69,6 @@ public final class GracePeriod {
             Ledger ledger,
             Roster roster,
             PeerWatch peerWatch,
-            RequestWitness witness,
             Polls polls,
             OutageDetector outages) {
         this.loop = loop;
@@ -71,7 +77,6 @@ public final class GracePeriod {
         this.ledger = ledger;
         this.roster = roster;
         this.peerWatch = peerWatch;
-        this.witness = witness;
         this.polls = polls;
         this.outages = outages;
         availability = roster.availability;
@@ -88,7 +93,8 @@ public final class GracePeriod {
 
     /** Whether it needs its {@link #tick}. */
     public boolean isWatchful() {
-        boolean mayBeCutOff = roster.awaitedCount() > 0 && availability.hearing.isDeaf();
+        boolean mayBeCutOff = roster.awaitedCount() > 0
+                && availability.nowAt() - availability.readThrough.requestAt() >= QUIET_MILLIS;
         return mayBeCutOff || peerWatch.hasJustWoken();
     }
 
@@ -115,7 +121,6 @@ public final class GracePeriod {
         rule = Rule.GRACE;
         loggedRules.clear();
         beganAt = availability.nowAt();
-        checkingSinceAt = NOT_CHECKING;
         if (!measuring) measureIn(lookAt - availability.nowAt());
     }
 
@@ -128,13 +133,12 @@ public final class GracePeriod {
         List<Source> uncovered = roster.uncovered(window);
         var pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
-        GraceVerdict verdict =
-                pending.isEmpty() ? new GraceVerdict(Rule.RELEASED, 0) : weigh(pending, nowMillis, timed);
+        Remainder verdict = pending.isEmpty() ? new Remainder(0, Rule.RELEASED) : weigh(pending, nowMillis, timed);
         String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
-        if (verdict.remainingMillis() <= 0) {
+        if (verdict.millis() <= 0) {
             if (uncovered.stream()
                     .anyMatch(source -> mayBeMissingFromAnEarlierSeal(source) || polls.isOnItsWay(source, window))) {
-                lookAt = Math.min(lookAt, availability.nowAt() + MARKER_MILLIS);
+                lookAt = Math.min(lookAt, availability.nowAt() + RETRY_MILLIS);
                 return null;
             }
             LOG.info(
@@ -145,7 +149,7 @@ public final class GracePeriod {
                     example,
                     nowMillis - Windows.endMillis(window),
                     verdict.rule().allowance());
-            for (Source source : pending) witness.givesUp(source, window);
+            for (Source source : pending) source.givenUpInWindow = window;
             return ids(uncovered);
         }
         rule = verdict.rule();
@@ -158,7 +162,7 @@ public final class GracePeriod {
                     example,
                     rule.allowance());
         }
-        long nextAt = availability.nowAt() + Math.min(verdict.remainingMillis(), LOOK_MILLIS);
+        long nextAt = availability.nowAt() + Math.min(verdict.millis(), LOOK_MILLIS);
         lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
         return null;
     }
@@ -168,48 +172,31 @@ public final class GracePeriod {
         return ledger.sealedBefore() < window && source.newestUntil < Windows.startMillis(window);
     }
 
-    /** The verdict on the source that has the longest to go. */
-    private GraceVerdict weigh(List<Source> pending, long nowMillis, boolean mayPoll) {
+    /** The wait for the source that has the longest to go. */
+    private Remainder weigh(List<Source> pending, long nowMillis, boolean mayPoll) {
         long now = availability.nowAt();
         long heldMillis = availability.uptimeMillisSince(roster.at(Windows.endMillis(window), nowMillis));
-        var batches = new ArrayList<Owed>(pending.size());
-        var own = new ArrayList<Evidence>(pending.size());
-        long ownRemainingMillis = 0;
-        for (Source source : pending) {
-            Owed batch = witness.owed(source, window);
-            Evidence evidence = witness.evidence(source, batch);
-            batches.add(batch);
-            own.add(evidence);
-            if (now - batch.dueAt() >= STALL_MILLIS) checkingSinceAt = Math.min(checkingSinceAt, now);
-            if (heldMillis >= longestMillis(source, now)) continue;
-            long remainingMillis = Math.min(
-                    source.stream.graceMillis() - evidence.usedMillis(),
-                    source.longWaitMillis(now) - evidence.absentMillis());
-            ownRemainingMillis = Math.max(ownRemainingMillis, remainingMillis);
-        }
+        var own = new LinkedHashMap<Source, Remainder>();
+        for (Source source : pending)
+            if (heldMillis < source.lease.longestMillis()) own.put(source, source.lease.remainder(window, nowMillis));
+        boolean isOutage = availability.queueMillis() > Windows.LENGTH_MILLIS;
+        if (!isOutage && nowMillis > Windows.deadlineMillis(window))
+            own.forEach((source, remainder) -> {
+                if (remainder.rule() == Rule.FAILOVER_GRACE) source.habits.heldWindow(now);
+            });
+        Remainder longest = own.values().stream().max(BY_LENGTH).orElse(new Remainder(0, Rule.OUTAGE_GRACE));
         // Polls would only add to the load while sources that are still arriving keep the window open.
-        if (ownRemainingMillis > 0)
-            return new GraceVerdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
-        if (mayPoll) polls.askForEvidence(window, pending);
-        int inTouch = 1;
-        for (TrioPeer peer : peers) if (peer.isStoring()) inTouch++;
-        boolean isPastDeadline = nowMillis > Windows.deadlineMillis(window);
-        var longest = new GraceVerdict(Rule.GRACE, Long.MIN_VALUE);
-        for (int i = 0; i < pending.size(); i++) {
-            Source source = pending.get(i);
-            @Nullable Evidence[] nodes = polls.evidence(source, window, batches.get(i), own.get(i));
-            GraceVerdict verdict = heldMillis >= longestMillis(source, now) && polls.anyAnswered(window)
-                    ? new GraceVerdict(Rule.OUTAGE_GRACE, 0)
-                    : GraceVerdict.of(source, nodes, inTouch, nowMillis - source.progress(window), now);
-            if (isPastDeadline && verdict.rule() == Rule.FAILOVER_GRACE) source.habits.heldWindow(now);
-            if (verdict.remainingMillis() > longest.remainingMillis()) longest = verdict;
+        if (longest.millis() > 0) {
+            leasedAt = now;
+            return isOutage ? new Remainder(longest.millis(), Rule.OUTAGE_GRACE) : longest;
         }
-        return longest;
-    }
-
-    /** No window waits longer than this while the member is up, whatever the evidence. */
-    static long longestMillis(Source source, long nowAt) {
-        return Math.max(source.longWaitMillis(nowAt), source.stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
+        if (mayPoll) polls.askForLeases(window, pending);
+        long millis = polls.anyAnswered(window) ? 0 : LOOK_MILLIS;
+        for (var each : own.entrySet())
+            millis = Math.max(
+                    millis,
+                    polls.remainingMillis(each.getKey(), window, each.getValue().millis(), leasedAt));
+        return new Remainder(millis, longest.rule());
     }
 
     private void measureIn(long millis) {
@@ -234,16 +221,18 @@ public final class GracePeriod {
         boolean due = now >= lookAt;
         if (due) {
             lookAt = now + LOOK_MILLIS;
-            if (checkingSinceAt != NOT_CHECKING) peerWatch.checkLink(checkingSinceAt);
             survey(this::reconsider);
         }
-        measureIn(checkingSinceAt == NOT_CHECKING ? lookAt - now : Math.min(MARKER_MILLIS, lookAt - now));
+        // With no batches to copy, the members would not hear that each other's disks are full.
+        if (now - Math.max(beganAt, pingedAt) > NOTABLE_WAIT_MILLIS) {
+            pingedAt = now;
+            for (TrioPeer peer : peers) peer.send(Item.PING);
+        }
+        measureIn(Math.min(RETRY_MILLIS, lookAt - now));
     }
 
     private void survey(Runnable done) {
         peerWatch.wake();
-        if (availability.hearing.isClearlyCutOff(availability.readThrough.at()) && witness.hearsMostSources())
-            availability.cutFromSenders();
         outages.survey(ledger.judgedBefore(), peers.siteMillis(), done);
     }
 

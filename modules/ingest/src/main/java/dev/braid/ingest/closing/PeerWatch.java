@@ -38,7 +38,6 @@ public final class PeerWatch {
     private long expectedNanos;
     private long seenAt;
     private long settledAt = ReadThrough.NEVER;
-    private long peerHeardAt = ReadThrough.NEVER;
     private boolean able;
     private boolean merged;
 
@@ -77,32 +76,13 @@ public final class PeerWatch {
         expectedNanos = nanos;
     }
 
-    /** Call in place of {@link #wake} when the event is a peer's message. */
-    public void heardFromPeer() {
-        wake();
-        peerHeardAt = seenAt;
-    }
-
-    /**
-     * Asks both peers for a word, while a window waits. A member that then hears neither them nor any source is cut off,
-     * even if it expected too few requests for its {@link Hearing} to notice.
-     *
-     * @param sinceAt since when it has been asking
-     */
-    void checkLink(long sinceAt) {
-        long heardAt = Math.max(sinceAt, Math.max(peerHeardAt, availability.hearing.requestAt()));
-        long quietMillis = availability.readThrough.at() - heardAt;
-        if (quietMillis > Hearing.LEAST_CUT_MILLIS / 4) for (TrioPeer peer : peers) peer.send(Item.PING);
-        if (quietMillis > Hearing.LEAST_CUT_MILLIS) availability.hearing.wasCutOff(heardAt);
-    }
-
     public void step(boolean storing) {
         for (TrioPeer peer : peers) {
             Side side = sides[peer.slot()];
             if (side.storing != peer.isStoring()) {
                 side.storing = !side.storing;
                 LOG.info(side.storing ? "{} is in touch" : "{} is silent, restarting or full", peer.id());
-                if (!side.storing) availability.noteTrouble();
+                if (!side.storing) availability.peerFailedAt = availability.nowAt();
             }
             if (side.open && !peer.isOpen()) onPeerLost.accept(peer);
             side.open = peer.isOpen();

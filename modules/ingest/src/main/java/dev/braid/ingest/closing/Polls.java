@@ -1,6 +1,7 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
@@ -10,23 +11,27 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the peers what more they have from some sources, and for their evidence about them. Answers their polls too. */
+/** Asks the peers what more they have from some sources, and how much longer they would wait for them. Answers their polls too. */
 public final class Polls {
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public interface Spares {
         void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches);
     }
 
+    private static final long UNMET = Long.MAX_VALUE / 2;
+
     private record Question(long window, List<Source> sources, long askedAt) {}
 
-    private record Answer(Question question, Map<SourceId, Evidence> evidence) {}
+    private record Answer(Question question, Map<SourceId, Long> remainingMillis) {}
 
     /** What concerns one peer, in the current session. */
     private static final class Side {
@@ -40,7 +45,6 @@ public final class Polls {
     private final TrioPeers peers;
     private final Pulse pulse;
     private final Roster roster;
-    private final RequestWitness witness;
     private final ReadThrough readThrough;
     private final Spares spares;
     private final BiPredicate<SourceId, Long> onItsWay;
@@ -52,7 +56,6 @@ public final class Polls {
             TrioPeers peers,
             Pulse pulse,
             Roster roster,
-            RequestWitness witness,
             Forwarders forwarders,
             Spares spares,
             BiPredicate<SourceId, Long> onItsWay) {
@@ -60,18 +63,27 @@ public final class Polls {
         this.peers = peers;
         this.pulse = pulse;
         this.roster = roster;
-        this.witness = witness;
         this.forwarders = forwarders;
         readThrough = roster.availability.readThrough;
         this.spares = spares;
     }
 
     public void receivePoll(TrioPeer peer, WireReader in) {
-        boolean wantsEvidence = in.bool();
+        boolean wantsLeases = in.bool();
         long window = in.varint();
         var reaches = new LinkedHashMap<SourceId, Long>();
-        for (int left = in.bounded(in.remaining()); left > 0; left--) reaches.put(SourceId.read(in), in.varint());
-        if (!wantsEvidence) {
+        var sources = new ArrayList<Source>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) {
+            SourceId id = SourceId.read(in);
+            reaches.put(id, in.varint());
+            int declaredMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+            if (!wantsLeases) continue;
+            // Declarations are not stored, so a member that has restarted may have missed this one.
+            Source source = roster.findOrImagine(id);
+            if (source.triedAt == ReadThrough.NEVER) source.lease.declare(declaredMillis);
+            sources.add(source);
+        }
+        if (!wantsLeases) {
             spares.supply(peer, window, reaches);
             return;
         }
@@ -79,21 +91,23 @@ public final class Polls {
         readThrough.refresh(() -> {
             if (!side.equals(sides[peer.slot()])) return;
             spares.supply(peer, window, reaches);
-            WireWriter out = peer.send(Item.EVIDENCE).varint(window).varint(reaches.size());
-            for (SourceId id : reaches.keySet())
-                witness.evidence(roster.find(id), window).write(out);
+            WireWriter out = peer.send(Item.LEASES).varint(window).varint(sources.size());
+            for (Source source : sources) {
+                long millis = source.lease.remainder(window, peers.siteMillis()).millis();
+                out.varint(source.givenUpInWindow == window ? 0 : Math.max(0, millis));
+            }
             pulse.wake();
         });
     }
 
-    public void receiveEvidence(TrioPeer peer, WireReader in) {
+    public void receiveLeases(TrioPeer peer, WireReader in) {
         long window = in.varint();
-        List<Evidence> all = in.list(Evidence::read);
+        List<Long> all = in.list(WireReader::varint);
         Side side = sides[peer.slot()];
         Question question = side.unanswered;
         if (question == null || question.window != window || question.sources.size() != all.size())
-            throw new MalformedException("evidence that was not asked for");
-        var bySource = new HashMap<SourceId, Evidence>();
+            throw new MalformedException("leases that were not asked for");
+        var bySource = new HashMap<SourceId, Long>();
         for (int i = 0; i < all.size(); i++) bySource.put(question.sources.get(i).id, all.get(i));
         side.unanswered = null;
         side.answer = new Answer(question, bySource);
@@ -119,12 +133,13 @@ public final class Polls {
         pulse.wake();
     }
 
-    /** Asks each of the site's other ingest nodes that has answered the last time. */
-    void askForEvidence(long window, List<Source> sources) {
-        forwarders.ask(() -> {
-            news = true;
-            pulse.wake();
-        });
+    /** Asks each node that has answered the last time. */
+    void askForLeases(long window, List<Source> sources) {
+        if (sources.stream().anyMatch(this::mayBeForwarded))
+            forwarders.ask(() -> {
+                news = true;
+                pulse.wake();
+            });
         for (TrioPeer peer : peers) {
             Side side = sides[peer.slot()];
             if (side.unanswered != null || !peer.status().ready() || !peer.isCaughtUp()) continue;
@@ -140,26 +155,32 @@ public final class Polls {
         return had;
     }
 
-    /** What the members and then the site's other ingest nodes can say about a source, and null where one hasn't. */
-    @Nullable
-    Evidence[] evidence(Source source, long window, Owed batch, Evidence own) {
-        @Nullable Evidence[] nodes = new Evidence[3 + forwarders.count()];
-        for (int slot = 0; slot < 2; slot++) nodes[slot] = evidence(slot, source, window);
-        nodes[2] = own;
-        for (int index = 0; index < forwarders.count(); index++)
-            nodes[3 + index] = forwarders.evidence(index, batch, own);
-        return nodes;
+    /**
+     * How long it is until enough nodes agree that a source's lease has run out, as it has here. The source has offered its batch to two
+     * nodes, so one of all but one has seen it. By the end of the long lease it has tried two members.
+     *
+     * @param sinceAt answers to earlier questions are out of date
+     */
+    long remainingMillis(Source source, long window, long ownMillis, long sinceAt) {
+        long[] peersMillis = {UNMET, UNMET};
+        for (int slot = 0; slot < 2; slot++)
+            if (sides[slot].answer instanceof Answer answer
+                    && answer.question.window == window
+                    && answer.question.askedAt >= sinceAt)
+                peersMillis[slot] = answer.remainingMillis.getOrDefault(source.id, UNMET);
+        long secondMillis = Math.min(peersMillis[0], peersMillis[1]);
+        if (!mayBeForwarded(source) || source.budget.isSpent()) return secondMillis;
+        long[] all = LongStream.concat(
+                        LongStream.of(ownMillis, peersMillis[0], peersMillis[1]),
+                        forwarders.unreadMillis().map(unread -> ownMillis + unread))
+                .sorted()
+                .toArray();
+        long longMillis = ownMillis + source.lease.longMillis() - source.lease.millis(window);
+        return Math.max(secondMillis, Math.min(all[all.length - 2], longMillis));
     }
 
-    /** What a peer has said since the source last made headway. Its word on silence ends where the source has been heard since. */
-    private @Nullable Evidence evidence(int slot, Source source, long window) {
-        Answer answer = sides[slot].answer;
-        if (answer == null || answer.question.window != window) return null;
-        Evidence said = answer.evidence.get(source.id);
-        boolean madeHeadway = answer.question.askedAt < source.idle.restartedAt() && !source.lag.isSlow();
-        if (said == null || madeHeadway) return null;
-        if (answer.question.askedAt >= source.triedAt) return said;
-        return new Evidence(said.standing(), said.waitedMillis(), said.idleMillis(), 0, 0);
+    private boolean mayBeForwarded(Source source) {
+        return source.lease.isForwarded || readThrough.nowAt() - source.lease.forwardedAt < source.lease.longMillis();
     }
 
     /** Whether a peer has a large batch of the source for this window, whose pieces are still coming. */
@@ -177,11 +198,11 @@ public final class Polls {
         sides[peer.slot()] = new Side();
     }
 
-    private static void ask(TrioPeer peer, boolean wantsEvidence, long window, List<Source> sources) {
-        WireWriter out = peer.send(Item.POLL).bool(wantsEvidence).varint(window).varint(sources.size());
+    private static void ask(TrioPeer peer, boolean wantsLeases, long window, List<Source> sources) {
+        WireWriter out = peer.send(Item.POLL).bool(wantsLeases).varint(window).varint(sources.size());
         for (Source source : sources) {
             source.id.write(out);
-            out.varint(source.reach(window));
+            out.varint(source.reach(window)).varint(source.lease.declaredMillis);
         }
     }
 }

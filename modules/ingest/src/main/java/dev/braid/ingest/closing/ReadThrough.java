@@ -5,6 +5,7 @@ import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's read-through time: the moment up to which every request that reached its machine has been handed to ingest.
@@ -21,6 +22,7 @@ public final class ReadThrough {
 
     private final Loop loop;
     private final long originNanos;
+    private final AtomicLong requestAt;
     private final ArrayDeque<Marker> markers = new ArrayDeque<>();
     private Ingest.Readers readers;
     private List<Runnable> waiting = new ArrayList<>();
@@ -31,10 +33,11 @@ public final class ReadThrough {
     private long stalledAt, wokeAt = NEVER;
 
     public ReadThrough(Loop loop) {
-        this(loop, loop.nanos(), loop::nanos);
+        this(loop, loop.nanos(), new AtomicLong(NEVER), loop::nanos);
     }
 
-    private ReadThrough(Loop loop, long originNanos, Ingest.Readers readers) {
+    private ReadThrough(Loop loop, long originNanos, AtomicLong requestAt, Ingest.Readers readers) {
+        this.requestAt = requestAt;
         this.loop = loop;
         this.originNanos = throughNanos = originNanos;
         this.readers = readers;
@@ -42,7 +45,7 @@ public final class ReadThrough {
 
     /** The read-through time of another of the node's loops, on the same clock. */
     public ReadThrough forLoop(Loop other, Ingest.Readers itsReaders) {
-        return new ReadThrough(other, originNanos, itsReaders);
+        return new ReadThrough(other, originNanos, requestAt, itsReaders);
     }
 
     public void readBy(Ingest.Readers given) {
@@ -80,6 +83,15 @@ public final class ReadThrough {
         if (wokeAt == NEVER) return 0;
         if (!marking) refresh(() -> {});
         return nowAt() - stalledAt;
+    }
+
+    public void noteRequest() {
+        requestAt.setRelease(nowAt());
+    }
+
+    /** When a source last sent anything to this very node. */
+    public long requestAt() {
+        return requestAt.get();
     }
 
     public long nowAt() {

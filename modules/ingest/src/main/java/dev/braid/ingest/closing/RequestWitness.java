@@ -4,19 +4,17 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.closing.Evidence.Standing;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.SourceId;
-import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
+/** Records how this member treats each source's requests, and tells the peers what they need of that. */
 public final class RequestWitness {
     /** Time for a source that was refused to try again. */
     private static final long SETTLING_MILLIS = 1500;
@@ -56,17 +54,14 @@ public final class RequestWitness {
             declare(source, failoverMillis > 0 ? failoverMillis : source.stream.failoverMillis(), forwarded != null);
         source.heardAt = Math.max(source.heardAt, now);
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
-        long arrivedAt = now - availability.readThrough.lagNanos() / 1_000_000;
+        long arrivedAt = now - availability.lagMillis();
         long sentMillis = peers.siteMillis() - (now - arrivedAt) - forwardingMillis;
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())
                 && !source.mayHoldUpNext(batch.until(), sentMillis)) return reply;
-        source.idle.hold(forwardingMillis);
-        // A hedge's answer comes sooner, and that of a source which is not awaited may wait for a seal.
-        boolean isTypical = source.awaited && batch.until() > source.newestUntil;
+        source.lease.heldRequests++;
+        boolean isNew = batch.until() > source.newestUntil;
         return outcome -> {
-            long heldMillis = forwardingMillis + availability.nowAt() - arrivedAt;
-            if (isTypical) availability.receiptTime.add(heldMillis, availability.nowAt());
-            answered(source, outcome, heldMillis);
+            answered(source, outcome, arrivedAt - forwardingMillis, isNew);
             reply.accept(outcome);
         };
     }
@@ -75,7 +70,7 @@ public final class RequestWitness {
     public boolean hear(HeadsUp headsUp) {
         if (!roster.hasRoomFor(headsUp.source())) return false;
         long until = Math.min(headsUp.until(), peers.siteMillis() + HeadsUp.MOST_AHEAD_MILLIS);
-        return roster.source(headsUp.source()).declaration.extend(until, headsUp.failoverMillis());
+        return roster.source(headsUp.source()).lease.extend(until, headsUp.failoverMillis(), roster.openMillis());
     }
 
     /** The gateway has refused a source's request unparsed. Returns whether that may have been a live one. */
@@ -86,7 +81,7 @@ public final class RequestWitness {
         if (source != null) {
             refused(source);
             // It has been told to wait until then.
-            source.idle.restart(source.heardAt);
+            source.lease.renewedAt = source.heardAt;
         }
         return mayBeLive;
     }
@@ -96,21 +91,17 @@ public final class RequestWitness {
         for (Source source : roster.awaited()) if (source.isComingOver) refused(source);
     }
 
-    /** One member of that trio is in trouble. As at this trio, they then get the time to turn to another, and no more. */
-    public void letThoseComingOverFailOver() {
-        for (Source source : roster.awaited()) if (source.isComingOver) source.answeredLateAt = availability.nowAt();
-    }
-
     /** Whether a source may be waiting for this member. It has abandoned what came while the member stood still. */
     public boolean holdsARequest() {
-        return !availability.wasStoppedLately() && roster.awaited().stream().anyMatch(source -> source.idle.isHeld());
+        return !availability.wasStoppedLately()
+                && roster.awaited().stream().anyMatch(source -> source.lease.heldRequests > 0);
     }
 
     /** Whether no source has lately left for another shard, or been kept from it by this member. */
     public boolean isHoldingNobodyUp() {
         return availability.nowAt() - roster.lastStopAt > SETTLING_MILLIS
                 && !availability.wasTroubledWithin(SETTLING_MILLIS)
-                && roster.awaited().stream().noneMatch(source -> source.idle.isHeld());
+                && roster.awaited().stream().noneMatch(source -> source.lease.heldRequests > 0);
     }
 
     /** Whether more than half of the awaited sources are at the present. */
@@ -133,7 +124,7 @@ public final class RequestWitness {
     public void brokenOff(SourceId id) {
         if (roster.find(id) instanceof Source source) {
             source.heardAt = Math.max(source.heardAt, availability.nowAt());
-            source.idle.noteTried();
+            source.lease.renew();
         }
     }
 
@@ -153,82 +144,64 @@ public final class RequestWitness {
         SourceId id = SourceId.read(in);
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         boolean forwarded = in.bool();
-        if (roster.hasRoomFor(id)) roster.source(id).declaration.set(failoverMillis, forwarded, availability.nowAt());
+        if (roster.hasRoomFor(id)) noteDeclaration(roster.source(id).lease, failoverMillis, forwarded);
     }
 
-    Owed owed(Source source, long window) {
-        return Owed.by(source, window, roster.at(0, peers.siteMillis()), availability.nowAt());
-    }
-
-    /** Keeps the evidence on which this member gives up on a source. */
-    void givesUp(Source source, long window) {
-        source.givenUpOn = evidence(source, owed(source, window));
-        source.givenUpInWindow = window;
-    }
-
-    /** The source is null if this member has never heard of it. */
-    Evidence evidence(@Nullable Source source, long window) {
-        if (source != null) {
-            Evidence present = evidence(source, owed(source, window));
-            // Giving up has started its counts again, but the peers have yet to give up too.
-            return source.givenUpInWindow == window && source.givenUpOn instanceof Evidence then
-                    ? then.max(present)
-                    : present;
-        }
-        long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
-        long throughAt = availability.throughAt();
-        long waited = Math.max(0, throughAt - Math.max(endedAt, availability.doubtedAt()));
-        Standing standing =
-                availability.shutOutAt() < endedAt - Windows.LENGTH_MILLIS ? Standing.UNSURE : Standing.FAILED;
-        return new Evidence(standing, waited, waited, waited, availability.soundMillis(endedAt, throughAt));
-    }
-
-    Evidence evidence(Source source, Owed batch) {
-        long throughAt = availability.throughAt();
-        long startAt = Math.max(batch.waitFromAt(), availability.doubtedAt());
-        long activeAt = source.idle.activeAt();
-        return new Evidence(
-                standing(source, batch),
-                Math.max(0, throughAt - startAt),
-                Math.max(source.idle.millis(throughAt), source.lag.slowMillis(throughAt)),
-                Math.max(0, throughAt - Math.max(startAt, activeAt)),
-                availability.soundMillis(Math.max(batch.waitFromAt(), activeAt), throughAt));
-    }
-
-    private Standing standing(Source source, Owed batch) {
-        if (Math.max(availability.shutOutAt(), source.refusedAt) >= batch.madeFromAt()) return Standing.FAILED;
-        if (source.answeredLateAt >= batch.madeFromAt()) return Standing.UNSURE;
-        return availability.soundness().vouchesFor(batch) ? Standing.SOUND : Standing.UNSURE;
+    public void receiveSlowAnswer(WireReader in) {
+        long heldMillis = in.varint();
+        if (roster.find(SourceId.read(in)) instanceof Source source) excuse(source, heldMillis);
     }
 
     private void declare(Source source, int failoverMillis, boolean forwarded) {
-        Declaration declaration = source.declaration;
-        boolean changed = declaration.set(failoverMillis, forwarded, availability.nowAt());
+        Lease lease = source.lease;
+        boolean changed = failoverMillis != lease.declaredMillis || forwarded != lease.isForwarded;
+        if (changed) noteDeclaration(lease, failoverMillis, forwarded);
         for (TrioPeer peer : peers) {
             int session = peerWatch.session(peer.slot());
-            if (!changed && declaration.sharedInSession[peer.slot()] == session) continue;
-            declaration.sharedInSession[peer.slot()] = session;
+            if (!changed && lease.sharedInSession[peer.slot()] == session) continue;
+            lease.sharedInSession[peer.slot()] = session;
             WireWriter out = peer.send(Item.SOURCE);
             source.id.write(out);
             out.varint(failoverMillis).bool(forwarded);
         }
     }
 
-    private void answered(Source source, SaveOutcome outcome, long heldMillis) {
-        source.idle.release(heldMillis);
-        // A stray resend of its newest batch, which is answered at once, says nothing about the next.
-        boolean isRetry = availability.nowAt() - source.triedAt <= source.declaredWaitMillis(availability.nowAt());
-        if (isRetry || heldMillis > source.stream.graceMillis() / 5) source.idle.noteTried();
-        source.heardAt = Math.max(source.heardAt, availability.nowAt());
+    private void noteDeclaration(Lease lease, int failoverMillis, boolean forwarded) {
+        lease.declare(failoverMillis);
+        if (lease.isForwarded) lease.forwardedAt = availability.nowAt();
+        lease.isForwarded = forwarded;
+    }
+
+    private void answered(Source source, SaveOutcome outcome, long sentAt, boolean isNew) {
+        long now = availability.nowAt(), heldMillis = now - sentAt, grace = source.stream.graceMillis();
+        source.lease.heldRequests--;
+        source.heardAt = Math.max(source.heardAt, now);
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
             refused(source);
             availability.noteTrouble();
-        } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = availability.nowAt();
+            return;
+        }
+        // A stray resend of its newest batch, which is answered at once, says nothing about the next.
+        if (heldMillis <= grace / 5 && now - source.triedAt > grace + source.lease.declaredMillis) return;
+        source.lease.renew();
+        if (source.awaited && peers.siteMillis() - source.newestUntil > grace / 2 && !availability.wasStoppedLately()) {
+            // Its next batch may have been waiting for this receipt, and the peers must know that if this member fails.
+            excuse(source, heldMillis);
+            if (isNew)
+                for (TrioPeer peer : peers)
+                    source.id.write(peer.send(Item.SLOW_ANSWER).varint(heldMillis));
+        }
+    }
+
+    private void excuse(Source source, long heldMillis) {
+        // After its failover time it was waiting for another member too.
+        if (heldMillis <= source.lease.failoverMillis(ledger.judgedBefore())) source.lease.renew();
+        source.budget.excuse(heldMillis, peers.siteMillis());
     }
 
     private void refused(Source source) {
-        source.triedAt = source.refusedAt = availability.nowAt();
-        source.heardAt = source.refusedAt + Availability.RETRY_AFTER_MILLIS;
-        source.idle.restart(source.refusedAt);
+        source.triedAt = source.lease.refusedAt = availability.nowAt();
+        source.heardAt = source.triedAt + Availability.RETRY_AFTER_MILLIS;
+        source.lease.renew();
     }
 }

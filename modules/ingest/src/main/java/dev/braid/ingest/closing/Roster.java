@@ -232,7 +232,7 @@ public final class Roster {
             if (sources.get(label.source()) instanceof Source source && cameJustInTime(source, label))
                 await(source, label);
         // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
-        for (Source source : awaited) source.lag.presumeRight();
+        for (Source source : awaited) source.budget.leastLagMillis = 0;
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
         // for.
         for (Source source : awaited)
@@ -316,7 +316,7 @@ public final class Roster {
             if (isBack && source.isCurrent(nowMillis)) {
                 source.awaitedFromWindow = window + 1;
                 source.since = Math.max(source.since, source.coverage.latestStart());
-                source.idle.restart(availability.nowAt());
+                source.lease.renew();
             } else lapse(source, window);
         }
     }
@@ -343,7 +343,7 @@ public final class Roster {
      */
     public void releaseGone(long nowMillis) {
         long now = availability.nowAt();
-        release(source -> source.overdueMillis(now) <= GracePeriod.longestMillis(source, now), nowMillis);
+        release(source -> source.overdueMillis(now) <= source.lease.longestMillis(), nowMillis);
     }
 
     private int release(Predicate<Source> spared, long nowMillis) {
@@ -428,6 +428,11 @@ public final class Roster {
         return sources.get(id);
     }
 
+    /** One that this member has never heard of is as silent as any. */
+    Source findOrImagine(SourceId id) {
+        return sources.get(id) instanceof Source source ? source : new Source(id, definition(id), availability);
+    }
+
     Source source(SourceId id) {
         Source source = sources.get(id);
         if (source != null) return source;
@@ -456,11 +461,12 @@ public final class Roster {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
             source.firstFrom = batch.from();
-            source.lag.forget();
+            source.budget.forgetLag();
             checked = checkedHere = 0;
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
-        if (comesOver(batch)) source.cameOver();
+        // It is no newcomer, and its lag may be a failed node's doing.
+        if (comesOver(batch)) source.budget.leastLagMillis = 0;
         // A later batch may have overtaken the placeholder, and passed for the source's first.
         if (comesOver(batch) && batch.from() < source.since) {
             source.since = batch.from();
@@ -475,16 +481,11 @@ public final class Roster {
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
-        // If it is still awaited after so long a silence, that was the site's fault.
-        if (isLive && source.heardAt - source.triedAt >= source.longWaitMillis(source.heardAt))
-            source.idle.restart(source.heardAt);
         if (isLive) source.triedAt = source.heardAt;
-        if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
-        else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
-        // The batch that is owed may be timing out in one queue after another, while later ones get through.
-        if (isLive && availability.queueMillis() > source.stream.graceMillis() / 5) source.idle.noteTried();
+        noteProgress(source, batch, progress, isLive, nowMillis);
         // A slow clock's taker may have restarted and taken it for new, or put its lag down to a queue.
-        if (joins && !source.lag.isSlow() && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
+        boolean mayJoin = !source.budget.isSpent() || source.isCurrent(nowMillis);
+        if (joins && mayJoin && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
         // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
@@ -506,28 +507,27 @@ public final class Roster {
             if (Windows.of(batch.from()) == source.lapsedInWindow && Windows.of(batch.until()) > source.lapsedInWindow)
                 source.habits.lapsed(availability.nowAt());
         }
-        if (taker != UNKNOWN)
-            source.lag.measure(
-                    lagMillis,
-                    source.newestUntil == 0 ? 0 : batch.until() - batch.from(),
-                    source.awaited ? source.idle.receiptMillis() : availability.receiptTime.millis(),
-                    source.stream.graceMillis());
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);
         source.sendsHere = taker == SELF;
         source.isComingOver = comesOver(batch);
     }
 
-    /** Notes that a source's gapless coverage has grown. */
-    private void advance(Source source, int taker, long nowMillis) {
-        long progress = source.progress(ledger.judgedBefore());
-        long endsAt = at(Windows.endMillis(Windows.of(progress)), nowMillis);
-        source.idle.advance(nowMillis - progress, endsAt, source.stream.graceMillis(), taker != SELF);
-    }
-
-    private static boolean leavesShortGap(Source source, Label batch, long progress) {
+    /** Renews a source's lease, if a batch shows it to be at work on what it owes. */
+    private void noteProgress(Source source, Label batch, long before, boolean isLive, long nowMillis) {
+        long window = ledger.judgedBefore(), progress = source.progress(window), grace = source.stream.graceMillis();
         long gapMillis = batch.from() - progress;
-        return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.spans.expectedMillis();
+        if (progress > before) {
+            if (isLive) source.budget.advance(before, progress, nowMillis);
+            source.lease.renew();
+        } else if (isLive && availability.queueMillis() > grace / 5) {
+            // The batch that is owed may be timing out in one queue after another, while later ones get through.
+            source.lease.renew();
+        } else if (isLive && gapMillis > 0 && gapMillis <= grace + source.spans.expectedMillis()) {
+            // TCP has probably yet to send the one before it again. That may never come, so each gap counts once.
+            if (source.overtakenMillis != progress) source.lease.renew();
+            source.overtakenMillis = progress;
+        }
     }
 
     /**
@@ -535,7 +535,7 @@ public final class Roster {
      * this member could save nothing is no pause, and adds to the backlog.
      */
     private boolean isSending(Source source, long nowMillis) {
-        if (source.idle.isHeld()) return true;
+        if (source.lease.heldRequests > 0) return true;
         if (source.triedAt == ReadThrough.NEVER) return false;
         long silentMillis = availability.uptimeMillisSince(source.triedAt);
         long behindMillis = nowMillis - source.progress(ledger.judgedBefore()) - silentMillis;
@@ -591,7 +591,7 @@ public final class Roster {
         source.awaitedFromWindow = ledger.judgedBefore();
         source.since = batch.from();
         // If this member alone has given up on it, the others still need its evidence.
-        if (source.lapsedInWindow < ledger.sealedBefore()) source.idle.restart(availability.nowAt());
+        if (source.lapsedInWindow < ledger.sealedBefore()) source.lease.renew();
         awaited.add(source);
         LOG.debug(
                 "{} is awaited from window {}, on its batch until {}",
@@ -607,7 +607,7 @@ public final class Roster {
         if (index < checkedHere) checkedHere--;
         source.awaited = false;
         source.lapsedInWindow = window;
-        source.lag.doubt();
+        source.budget.forgetLag();
         LOG.debug("{} is not awaited after window {}", source.id.name(), window);
     }
 
@@ -624,7 +624,7 @@ public final class Roster {
         return nowMillis - availability.readThrough.lagNanos() / 1_000_000;
     }
 
-    private long openMillis() {
+    long openMillis() {
         return Windows.startMillis(ledger.judgedBefore());
     }
 }

@@ -2,9 +2,10 @@ package dev.braid.ingest.closing;
 
 /** Why a window waits for a source, or has given up on it. The log and {@code why-stale} print these. */
 public enum Rule {
-    GRACE("grace, because every ingest node is sound"),
-    DECLARED_FAILOVER("grace and its declared failover time, because a node has failed or hears no source"),
-    FAILOVER_GRACE("failover_grace, because it was refused, or a node has failed or hears no source"),
+    GRACE("grace"),
+    FAILOVER("grace and its declared failover time"),
+    FAILOVER_GRACE("failover_grace, because it declares no failover time, or its requests were refused or lost"),
+    SPENT("grace alone, because it has held windows for too long"),
     OUTAGE_GRACE("outage_grace, because half of the sources are missing"),
     RELEASED("no more time, because the site is released, by an operator or by its full disks");
 

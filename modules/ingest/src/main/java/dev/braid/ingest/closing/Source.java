@@ -4,7 +4,6 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
-import org.jspecify.annotations.Nullable;
 
 /** What a member knows about a source. Times named {@code At} are this node's, and the others the site's. */
 final class Source {
@@ -13,10 +12,9 @@ final class Source {
     final SourceId id;
     final CoveredTime coverage = new CoveredTime();
     final Spans spans = new Spans();
-    final Declaration declaration = new Declaration();
     final Habits habits = new Habits();
-    final ClockLag lag;
-    final IdleTime idle;
+    final Lease lease;
+    final Budget budget;
     StreamDefinition stream;
 
     long newestUntil;
@@ -33,11 +31,8 @@ final class Source {
     /** The same, with those batches too. */
     long heardAt;
 
-    /** When this member last refused it. */
-    long refusedAt = ReadThrough.NEVER;
-
-    /** When this member, or one of its old trio, last answered it so late that it may have stopped waiting. */
-    long answeredLateAt = ReadThrough.NEVER;
+    /** Where its gapless coverage ended when a later batch last overtook the one that it owes. */
+    long overtakenMillis;
 
     /** When it was found to have died by itself, while an earlier window waited. */
     long goneAt = ReadThrough.NEVER;
@@ -47,9 +42,6 @@ final class Source {
 
     /** Whether its newest batch is a placeholder, so that it may still be waiting for its old trio's receipt. */
     boolean isComingOver;
-
-    /** Whether it was sending to the site before the first batch that this member knows of. */
-    boolean hasAPast;
 
     boolean awaited;
     boolean wasGivenUpOn;
@@ -62,11 +54,8 @@ final class Source {
 
     long lapsedInWindow = Marks.NEVER;
 
-    /** The last window in which its wait ran out here, and this member's evidence at that moment. */
+    /** The last window in which its lease ran out here. */
     long givenUpInWindow = Marks.NEVER;
-
-    @Nullable
-    Evidence givenUpOn;
 
     /** An operator has said not to wait for it up to this window. */
     long releasedThroughWindow = Marks.NEVER;
@@ -74,25 +63,9 @@ final class Source {
     Source(SourceId id, StreamDefinition stream, Availability availability) {
         this.id = id;
         this.stream = stream;
-        lag = new ClockLag(availability);
-        idle = new IdleTime(availability);
+        lease = new Lease(this, availability);
+        budget = new Budget(this, availability);
         heardAt = availability.nowAt();
-    }
-
-    /** Another shard has awaited it until now, so it is no newcomer. Its lag may be a failed node's doing, and not its clock's. */
-    void cameOver() {
-        hasAPast = true;
-        lag.presumeRight();
-    }
-
-    /** The wait of {@link Rule#DECLARED_FAILOVER}. */
-    long declaredWaitMillis(long nowAt) {
-        return stream.graceMillis() + declaration.bindingMillis(nowAt);
-    }
-
-    /** The wait of {@link Rule#FAILOVER_GRACE}. */
-    long longWaitMillis(long nowAt) {
-        return Math.max(declaredWaitMillis(nowAt), stream.failoverGraceMillis());
     }
 
     /** How far it has covered time, from the start of a window. */
@@ -115,7 +88,7 @@ final class Source {
      * flight, it then can't send that until it has this receipt.
      */
     boolean mayHoldUpNext(long until, long nowMillis) {
-        return until <= since && nowMillis <= newestUntil + spans.expectedMillis() + declaration.millis();
+        return until <= since && nowMillis <= newestUntil + spans.expectedMillis() + lease.declaredMillis;
     }
 
     boolean hasSentOnly(long from, long until) {
@@ -125,7 +98,7 @@ final class Source {
     /** Whether an old batch may make it awaited, which any but a new source has to earn by catching up. */
     boolean mayBeAnnounced() {
         boolean hasJustBegun = newestUntil - Math.max(firstFrom, spans.firstUntil()) < Spans.NEW_MILLIS;
-        return hasJustBegun && !awaited && !wasGivenUpOn && !lag.isSlow() && isRunning();
+        return hasJustBegun && !awaited && !wasGivenUpOn && !budget.isSpent() && isRunning();
     }
 
     boolean isRunning() {
@@ -147,6 +120,6 @@ final class Source {
 
     /** How much longer than usual it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
     long overdueMillis(long at) {
-        return isRunning() && !idle.isHeld() ? at - heardAt - spans.expectedMillis() : 0;
+        return isRunning() && lease.heldRequests == 0 ? at - heardAt - spans.expectedMillis() : 0;
     }
 }

@@ -1,52 +1,26 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided.
- * The counts are of {@link OutageDetector}'s states.
- */
+/** How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided. */
 public final class Tally {
-    int awaited;
-    int overdue;
-    int running;
-    int behind;
-    int heldUp;
-    int cutOff;
-    int silent;
+    /** For each running source, how much longer than usual it has sent nothing, and how much later than usual its next batch is. */
+    final LongArrayList silences = new LongArrayList(), delays = new LongArrayList();
 
     /** The one peer that answers, if the other is quiet. Only a shard that is waiting for an answer can tell. */
     @Nullable
     NodeId onlyPromptPeer;
 
-    private final Long2IntOpenHashMap byDelayMillis = new Long2IntOpenHashMap();
-    private int timed;
     private int finished;
     private long finishedAt = ReadThrough.NEVER;
+
     /** A source that finished before then shows nothing about the last one to fall silent. */
     private long outlastedAt = ReadThrough.NEVER;
+
     /** The same by a clear margin, for the last two. */
-    private long lastExplainedAt = ReadThrough.NEVER;
-
-    private long nextToLastExplainedAt = ReadThrough.NEVER;
-
-    void addDelay(long millis) {
-        timed++;
-        if (millis > 0) byDelayMillis.addTo(millis, 1);
-    }
-
-    /** The delay that half of the sources have at least, and no fewer than so many. */
-    long delayOfHalf(int leastSources) {
-        int wanted = Math.max(leastSources, (timed + 1) / 2);
-        long[] delays = byDelayMillis.keySet().longStream().sorted().toArray();
-        for (int i = delays.length - 1; i >= 0; i--) {
-            wanted -= byDelayMillis.get(delays[i]);
-            if (wanted <= 0) return delays[i];
-        }
-        return 0;
-    }
+    private long lastExplainedAt = ReadThrough.NEVER, nextToLastExplainedAt = ReadThrough.NEVER;
 
     void addFinished(Source source) {
         finished++;
@@ -54,23 +28,15 @@ public final class Tally {
     }
 
     void addOverdue(Source source) {
-        overdue++;
         long spanMillis = source.spans.expectedMillis();
         outlastedAt = Math.max(outlastedAt, source.heardAt + spanMillis / 2);
         explainedAt(source.heardAt + spanMillis + source.stream.graceMillis() / 5);
     }
 
     void add(Tally other) {
-        awaited += other.awaited;
-        overdue += other.overdue;
-        running += other.running;
-        behind += other.behind;
-        heldUp += other.heldUp;
-        cutOff += other.cutOff;
-        silent += other.silent;
+        silences.addAll(other.silences);
+        delays.addAll(other.delays);
         if (onlyPromptPeer == null) onlyPromptPeer = other.onlyPromptPeer;
-        timed += other.timed;
-        other.byDelayMillis.forEach(byDelayMillis::addTo);
         finished += other.finished;
         finishedAt = Math.max(finishedAt, other.finishedAt);
         outlastedAt = Math.max(outlastedAt, other.outlastedAt);
@@ -79,11 +45,16 @@ public final class Tally {
     }
 
     /**
-     * How many sources that have sent their last batch show that the site could be reached. They show nothing about
-     * sources that fell silent as they finished, or later. A single one of those has died, if they outlasted it.
+     * The value that half of the sources reach, of those that don't exceed another. Those that have finished show that the site could be reached, except about sources that
+     * fell silent as they finished, or later. A single one of those has died, if they outlasted it.
      */
-    int finishedWitnesses() {
-        return finishedAt < Math.max(outlastedAt, nextToLastExplainedAt) ? 0 : finished;
+    long ofHalf(LongArrayList values, long most) {
+        int witnesses = finishedAt < Math.max(outlastedAt, nextToLastExplainedAt) ? 0 : finished;
+        values.unstableSort(null);
+        int count = values.size();
+        while (count > 0 && values.getLong(count - 1) > most) count--;
+        int half = (count + witnesses + 1) / 2;
+        return half == 0 || half > count ? 0 : Math.max(0, values.getLong(count - half));
     }
 
     private void explainedAt(long at) {

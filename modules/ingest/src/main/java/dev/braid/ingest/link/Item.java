@@ -19,15 +19,17 @@ public enum Item {
     DECIDED(false),
     /** Asks for a window's sets of batches in full. */
     ASK_FOR_KEYS(true),
-    /** Asks what more the receiver has from some sources, and perhaps for its evidence of their silence. */
+    /** Asks what more the receiver has from some sources, and perhaps how much of their leases is left. */
     POLL(true),
     /** A batch of one of those sources that the asker lacks. */
     SPARE(false),
-    EVIDENCE(false),
+    LEASES(false),
     /** How far the sender has judged, and whether the last of those windows is plain. */
     JUDGED(false),
     /** A source's declared failover time. */
     SOURCE(false, Pace.WITH_THE_BLOCK),
+    /** The sender has answered a source that is behind, and says how long it held the request. */
+    SLOW_ANSWER(false, Pace.WITH_THE_BLOCK),
     /** A source's heads-up. */
     HEADS_UP(false, Pace.OVERTAKING),
     /** The usual span of the batches of a source that comes from another shard. */

@@ -13,7 +13,6 @@ import dev.braid.wire.WireWriter;
  * @param expiredBefore earlier windows are past their time, by its catalog and its clock
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
- * @param receiptMillis how long its receipts take, or 0 if it has given none lately
  * @param catalogMark a member with an older catalog may have missed the end of a query
  * @param machine see {@link dev.braid.platform.Hardware#machine}
  */
@@ -26,16 +25,14 @@ public record Status(
         long expiredBefore,
         long siteMillis,
         long newestPlan,
-        long receiptMillis,
         CatalogMark catalogMark,
         long machine) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
 
     static Status read(WireReader in) {
         return new Status(
                 in.bool(),
                 in.bool(),
-                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -53,8 +50,7 @@ public record Status(
                 .varint(oldestKept)
                 .varint(expiredBefore)
                 .varint(siteMillis)
-                .varint(newestPlan)
-                .varint(receiptMillis);
+                .varint(newestPlan);
         catalogMark.write(out);
         out.i64(machine);
     }

@@ -96,15 +96,6 @@ public final class TrioPeers implements Iterable<TrioPeer> {
         return window;
     }
 
-    /** How long the slower peer's receipts take, or 0 if neither gives any. */
-    public long receiptMillis() {
-        long millis = 0;
-        for (int slot = 0; slot < 2; slot++)
-            if (get(slot).isStoring())
-                millis = Math.max(millis, get(slot).status().receiptMillis());
-        return millis;
-    }
-
     public boolean bothStoring() {
         return get(0).isStoring() && get(1).isStoring();
     }

@@ -131,6 +131,25 @@ class ModelTest {
     }
 
     @Test
+    void noSourceThatKeepsItsWordIsGivenUpOnAndNoOtherOutstaysItsLease() {
+        var model = new LeaseModel(EnumSet.allOf(LeaseModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes)
+                .contains(
+                        "DEAD given up on after grace",
+                        "DECLARES on time",
+                        "SENDS_HEADS_UPS on time",
+                        "STALLS given up on after its heads-up");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLeaseGoesWrongWithout(LeaseModel.Rule rule) {
+        assertThat(new LeaseModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
     void noWindowExpiresEarlyAndNoBatchThatIsTooOldIsSaved() {
         var model = new ExpiryModel(EnumSet.allOf(ExpiryModel.Rule.class));
         assertThat(model.explore()).isNull();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** Holds each ingest node's export against the batches that were sent. */
 public final class ExportCheck {
@@ -35,6 +36,15 @@ public final class ExportCheck {
     }
 
     public void run(List<SimulatedSource> sources) {
+        sentInRange(sources).forEach((key, sent) -> {
+            for (NodeId node : cluster.ingestNodes(sent.getFirst().site))
+                new Export(node, sent, () -> sentInRange(sources).getOrDefault(key, sent)).begin();
+        });
+        if (!cluster.world.runUntil(pending::isEmpty, PATIENCE))
+            throw new Violation("no-export", pending + ": " + lastExcuse + cluster.complaints());
+    }
+
+    private Map<String, List<SentBatch>> sentInRange(List<SimulatedSource> sources) {
         var bySiteAndStream = new LinkedHashMap<String, List<SentBatch>>();
         for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
@@ -42,20 +52,21 @@ public final class ExportCheck {
                     bySiteAndStream
                             .computeIfAbsent(sent.site.name() + " " + sent.stream, _ -> new ArrayList<>())
                             .add(sent);
-        for (List<SentBatch> sent : bySiteAndStream.values())
-            for (NodeId node : cluster.ingestNodes(sent.getFirst().site)) new Export(node, sent).begin();
-        if (!cluster.world.runUntil(pending::isEmpty, PATIENCE))
-            throw new Violation("no-export", pending + ": " + lastExcuse + cluster.complaints());
+        return bySiteAndStream;
     }
 
     private final class Export {
         private final NodeId node;
         private final List<SentBatch> sent;
+        /** A slow clock may still be making batches of the range. */
+        private final Supplier<List<SentBatch>> sentByNow;
+
         private final String name;
         private final Map<Digest, ExportOutcome.SavedBatch> exported = new HashMap<>();
         private List<SentBatch> acknowledged = List.of();
 
-        Export(NodeId node, List<SentBatch> sent) {
+        Export(NodeId node, List<SentBatch> sent, Supplier<List<SentBatch>> sentByNow) {
+            this.sentByNow = sentByNow;
             this.node = node;
             this.sent = sent;
             name = sent.getFirst().stream + " of " + sent.getFirst().site.name() + " at " + node;
@@ -115,7 +126,7 @@ public final class ExportCheck {
                             "export-differs",
                             name + " has " + batch + " late in " + late + ", against " + batch.receipt);
             }
-            sent.forEach(batch -> exported.remove(batch.batch.digest()));
+            sentByNow.get().forEach(batch -> exported.remove(batch.batch.digest()));
             if (!exported.isEmpty())
                 throw new Violation(
                         "invented-batch", name + " has " + exported.size() + " that were not sent in that range");

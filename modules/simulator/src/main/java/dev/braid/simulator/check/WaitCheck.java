@@ -26,6 +26,8 @@ import java.util.function.LongSupplier;
  */
 public final class WaitCheck {
     private static final int ROUNDS = 4;
+    private static final List<SimulatedSource.Manner> MANNERS =
+            List.of(SimulatedSource.Manner.DECLARING, SimulatedSource.Manner.LAZY, SimulatedSource.Manner.UNDECLARED);
     private static final Duration STEP = Duration.ofMillis(20);
     private static final Duration SETTLING = Duration.ofSeconds(3);
 
@@ -37,11 +39,6 @@ public final class WaitCheck {
 
     /** Polls, votes and catching up with a member that has returned, in a trio that borrows a distant node. */
     private static final int SLACK_TRIPS = 12;
-
-    /** A node that hears nobody for so long may be cut off, and waits until TCP has sent a batch for the third time. */
-    private static final long QUIET_MILLIS = 180, SECOND_RETRY_MILLIS = 650;
-
-    private static final long SEAL_MILLIS = 50;
 
     /** The short waits start again while the struck member has kept half of a trio's sources so far overdue. */
     private static final long HELD_UP_MILLIS = 100;
@@ -62,9 +59,7 @@ public final class WaitCheck {
 
     public void run() {
         for (int round = 0; round < ROUNDS; round++) {
-            boolean declares = random.nextInt(3) > 0;
-            SimulatedSource probe = churn.join(
-                    churn.anySite(), declares ? SimulatedSource.Manner.DECLARING : SimulatedSource.Manner.HEDGING);
+            SimulatedSource probe = churn.join(churn.anySite(), new Dice(random).one(MANNERS));
             Trio trio = churn.trioOf(probe);
             if (churn.steadySources(trio) > 1) play(probe, trio, random.nextInt(5) > 0);
             else probe.stop();
@@ -73,7 +68,7 @@ public final class WaitCheck {
 
     private void play(SimulatedSource probe, Trio trio, boolean memberFails) {
         StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(DrawnGeography.MEASUREMENTS));
-        // A member that has just started holds up sources that declare nothing.
+        // A member that has just started gives every source the long lease.
         world.runFor(SETTLING.plusMillis(stream.failoverGraceMillis()));
         world.after(Duration.ofMillis(random.nextLong(3000)), () -> {
             if (random.nextBoolean()) probe.die();
@@ -98,26 +93,18 @@ public final class WaitCheck {
                     && world.millis() >= mendedMillis - length.toMillis()
                     && churn.isHalfHeldUpBy(member, trio, HELD_UP_MILLIS);
         }
-        watch(trio, probe, stream, memberFails, holdsHalfUp, heldUntilMillis);
-        cluster.census.add(
-                "wait checked", !memberFails ? "grace" : isDeclared(probe) ? "declared failover" : "failover grace");
-    }
-
-    /** A node that forwards a batch ignores what it declares. */
-    private static boolean isDeclared(SimulatedSource probe) {
-        return probe.failoverMillis > 0 && !probe.wasForwarded;
+        watch(trio, probe, stream, holdsHalfUp, heldUntilMillis);
+        cluster.census.add("wait checked", probe.manner + (memberFails ? ", beside a fault" : ""));
     }
 
     private void watch(
             Trio trio,
             SimulatedSource probe,
             StreamDefinition stream,
-            boolean memberFails,
             BooleanSupplier holdsHalfUp,
             LongSupplier heldUntilMillis) {
         long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
-        long sealedBefore = 0, quietMillis = 0, doubtedMillis = 0;
-        boolean unsound = memberFails;
+        long sealedBefore = 0, doubtedMillis = 0;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
                 SimulatedCluster.Running running = cluster.running(member);
@@ -125,22 +112,20 @@ public final class WaitCheck {
                         running == null ? null : running.member().ingest().sealedLog(trio.name());
                 if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
             }
-            unsound |= churn.hasUnusedNode(probe.site);
-            boolean byIdleTime = unsound && !isDeclared(probe);
+            boolean isUndeclared = probe.failoverMillis == 0;
+            // A source that has asked for no time costs its grace alone.
+            boolean hasFailover = !probe.manner.sendsHeadsUps() || probe.hasWarnedOf(sealedBefore);
             long allowedMillis = slackMillis
-                    + (byIdleTime
+                    + (isUndeclared
                             ? stream.failoverGraceMillis()
-                            : stream.graceMillis() + (unsound ? probe.failoverMillis : 0));
-            if (churn.hasQuietNode(probe.site, QUIET_MILLIS - STEP.toMillis())) quietMillis = world.millis();
+                            : stream.graceMillis() + (hasFailover ? probe.failoverMillis : 0));
             if (holdsHalfUp.getAsBoolean()) doubtedMillis = world.millis();
-            long dueMillis = probe.dueMillis(sealedBefore);
-            boolean awaitsRetry = quietMillis >= dueMillis + QUIET_MILLIS - STEP.toMillis()
-                    && world.millis() <= dueMillis + SECOND_RETRY_MILLIS + SEAL_MILLIS + slackMillis - SLACK_MILLIS;
-            // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
+            // A member that holds the probe's request renews its lease.
+            long heldMillis = heldUntilMillis.getAsLong();
             long sinceMillis = Math.max(
                     Windows.endMillis(sealedBefore),
-                    byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : doubtedMillis);
-            if (world.millis() - sinceMillis > allowedMillis && !awaitsRetry)
+                    isUndeclared ? heldMillis + RECONNECT_MILLIS : Math.max(heldMillis, doubtedMillis));
+            if (world.millis() - sinceMillis > allowedMillis)
                 throw new Violation(
                         "waited-too-long",
                         "window " + sealedBefore + " of " + trio.name() + " has waited over " + allowedMillis

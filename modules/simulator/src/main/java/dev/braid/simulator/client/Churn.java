@@ -55,6 +55,8 @@ public final class Churn {
                         dice.one(List.of(
                                 SimulatedSource.Manner.DECLARING,
                                 SimulatedSource.Manner.HEDGING,
+                                SimulatedSource.Manner.LAZY,
+                                dice.one(List.of(SimulatedSource.Manner.NARROW, SimulatedSource.Manner.SLOW_CLOCK)),
                                 dice.one(SimulatedSource.Manner.PLAIN))));
                 if (isBeingReleased(others)) endAfterRelease(visitor.pardon(), others);
                 cluster.world.after(stay, () -> depart(visitor));
@@ -98,21 +100,6 @@ public final class Churn {
                 .filter(source -> source.number < FIRST_NUMBER && source.manner != SimulatedSource.Manner.FLAKY)
                 .filter(source -> trioOf(source).name().equals(trio.name()))
                 .count();
-    }
-
-    /** Whether a node of the site has no steady source. It may then be cut off from its senders, for all that it knows. */
-    public boolean hasUnusedNode(Site site) {
-        return cluster.ingestNodes(site).stream()
-                .anyMatch(node -> sources.stream()
-                        .noneMatch(source -> source.number < FIRST_NUMBER
-                                && source.preferredNode().equals(node)));
-    }
-
-    /** Whether no source has sent anything to some node of the site for so long. */
-    public boolean hasQuietNode(Site site, long millis) {
-        long sinceMillis = cluster.world.millis() - millis;
-        return cluster.ingestNodes(site).stream()
-                .anyMatch(node -> sources.stream().allMatch(source -> source.lastSentMillis(node) <= sinceMillis));
     }
 
     /** Whether one node has held sources up for so long, and they make up half of their trio's with one that has fallen silent. */

@@ -6,8 +6,10 @@ import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
@@ -32,16 +34,24 @@ import org.slf4j.LoggerFactory;
 /** A probe or a route feed. It makes batches at a steady pace, and sends each until it has a receipt. */
 public final class SimulatedSource {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedSource.class);
-    private static final long PROMPT_MILLIS = 200;
+    private static final long PROMPT_MILLIS = 200, HEADS_UP_MILLIS = 100;
     private static final int MOST_IN_FLIGHT = 8;
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
     /** How a source looks for a node that answers. */
     public enum Manner {
-        /** Tries another node after 50 ms, with several batches under way. */
+        /** Tries another node after 50 ms, with several batches under way. It declares 0, and sends heads-ups. */
         HEDGING,
-        /** Hedges, and declares that it does. */
+        /** The same, but tries another node only after 450 ms. */
+        LAZY,
+        /** Hedges, and declares that it does, in place of heads-ups. */
         DECLARING,
+        /** Hedges, and says nothing about it. */
+        UNDECLARED,
+        /** Lazy, on an uplink that takes two thirds of a batch's span to send it. */
+        NARROW,
+        /** Hedges, by a clock that is seconds slow. Its rows may be late. */
+        SLOW_CLOCK,
         /** Sends one batch at a time to one node, until that fails or takes 3 s. */
         NAIVE,
         /** Hedges, and falls silent now and then. */
@@ -54,35 +64,46 @@ public final class SimulatedSource {
         RETURNING;
 
         /** Those that are no fault of their own to run, and declare nothing. */
-        public static final List<Manner> PLAIN = List.of(NAIVE, ONCE_A_SECOND, TURN_TAKING, RETURNING);
+        public static final List<Manner> PLAIN = List.of(NAIVE, ONCE_A_SECOND, TURN_TAKING, RETURNING, UNDECLARED);
+
+        public boolean sendsHeadsUps() {
+            return this == HEDGING || this == LAZY || this == NARROW || this == FLAKY;
+        }
+
+        long hedgeMillis() {
+            return switch (this) {
+                case TURN_TAKING, RETURNING -> 1000;
+                case LAZY, NARROW -> 450;
+                default -> 50;
+            };
+        }
     }
 
     public final String name;
     public final Site site;
     public final Manner manner;
 
-    /** What it declares, or 0. */
+    /** What it declares, or asks for in its heads-ups, or 0. */
     public final int failoverMillis;
 
     public final List<SentBatch> batches = new ArrayList<>();
 
     public final StreamDefinition stream;
 
-    /** Whether it has offered a batch to a node outside its trio. */
-    public boolean wasForwarded;
-
     final int number;
 
     private final SimulatedCluster cluster;
     private final World world;
     private final Map<NodeId, Long> heldUntilMillis = new HashMap<>();
-    private final Map<NodeId, Long> lastSentMillis = new HashMap<>();
     private final List<Long> awaitedFromWindows = new ArrayList<>();
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
     private final int nodes;
     private final Traffic traffic;
     private final long batchMillis;
+    private final long clockMillis;
+    private long uplinkFreeMillis;
+    private long warnedUntil;
     private int preferred;
     private int inFlight;
     private int silences;
@@ -114,11 +135,18 @@ public final class SimulatedSource {
         nodes = cluster.ingestNodes(site).size();
         this.number = preferred = number;
         // It takes every node of the site in turn, so with several trios it needs longer to reach two of its own.
-        failoverMillis = manner != Manner.DECLARING ? 0 : nodes > Trios.SIZE ? Ingest.MOST_FAILOVER_MILLIS / 2 : 100;
+        int promisedMillis = nodes > Trios.SIZE ? Ingest.MOST_FAILOVER_MILLIS / 2 : (int) manner.hedgeMillis() + 50;
+        // A batch of its own may be in the way of the one that a window needs.
+        if (manner == Manner.NARROW) promisedMillis += (int) batchMillis;
+        failoverMillis = manner == Manner.DECLARING || manner.sendsHeadsUps() ? promisedMillis : 0;
+        clockMillis = manner == Manner.SLOW_CLOCK ? -random.nextLong(600, 2500) / batchMillis * batchMillis : 0;
+        if (manner == Manner.SLOW_CLOCK) pardons++;
     }
 
     public void start() {
-        long now = manner == Manner.ONCE_A_SECOND ? world.millis() : world.millis() / batchMillis * batchMillis;
+        long now = manner == Manner.ONCE_A_SECOND
+                ? world.millis()
+                : world.millis() / batchMillis * batchMillis + clockMillis;
         enqueue(Batch.of(name, now - traffic.batchMillis(), now, false, new Rows(stream.schema())));
         coverFrom(now);
     }
@@ -176,14 +204,9 @@ public final class SimulatedSource {
         return heldUntilMillis.getOrDefault(node, 0L);
     }
 
-    long lastSentMillis(NodeId node) {
-        return lastSentMillis.getOrDefault(node, 0L);
-    }
-
-    /** The end of its batch that completes a window. */
-    public long dueMillis(long window) {
-        long phase = batches.getLast().batch.until();
-        return phase + Math.ceilDiv(Windows.endMillis(window) - phase, batchMillis) * batchMillis;
+    /** Whether it has sent a heads-up for a window. */
+    public boolean hasWarnedOf(long window) {
+        return warnedUntil > Windows.startMillis(window);
     }
 
     /** Whether it has been trying for so long to have a batch saved that it first offered to this node. */
@@ -202,11 +225,6 @@ public final class SimulatedSource {
 
     boolean isPardoned() {
         return pardons > 0;
-    }
-
-    /** Where its next batch goes first. */
-    public NodeId preferredNode() {
-        return node(preferred);
     }
 
     public boolean isStopping() {
@@ -241,7 +259,7 @@ public final class SimulatedSource {
 
     private void coverFrom(long from) {
         long until = from + batchMillis;
-        world.afterNanos((until - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
+        world.afterNanos((until - clockMillis - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
             if (dead) return;
             stopped = stopping;
             if (manner == Manner.FLAKY && random.nextInt(30) == 0)
@@ -256,12 +274,39 @@ public final class SimulatedSource {
         batches.add(sent);
         backlog.add(sent);
         pump();
+        if (manner.sendsHeadsUps()) warnUntilSaved(sent, HEADS_UP_MILLIS);
+    }
+
+    /** Looks at a batch soon after it was made, and then as each window ends. */
+    private void warnUntilSaved(SentBatch sent, long inMillis) {
+        world.after(Duration.ofMillis(inMillis), () -> {
+            if (sent.receipt != null) return;
+            long ended = Windows.startMillis(Windows.of(world.millis()));
+            warnUntilSaved(sent, ended + Windows.LENGTH_MILLIS - world.millis());
+            if (sent.batch.from() >= ended || warnedUntil == ended || silences > 0) return;
+            warnedUntil = ended;
+            var headsUp = new HeadsUp(new SourceId(stream.name(), name), ended, failoverMillis);
+            for (NodeId node : cluster.ingestNodes(site))
+                cluster.<Boolean>call(
+                        node,
+                        (_, reply) -> cluster.clientLoops(node).headsUp(site.name(), headsUp, reply),
+                        _ -> {},
+                        () -> {});
+        });
     }
 
     private void pump() {
         if (silences > 0) return;
         int most = manner == Manner.NAIVE || !introduced ? 1 : MOST_IN_FLIGHT;
-        for (; inFlight < most && !backlog.isEmpty(); inFlight++) new Delivery(backlog.remove()).attempt(preferred);
+        for (; inFlight < most && !backlog.isEmpty(); inFlight++) {
+            SentBatch next = backlog.remove();
+            if (manner == Manner.NARROW) {
+                uplinkFreeMillis = Math.max(uplinkFreeMillis, world.millis()) + batchMillis * 2 / 3;
+                world.after(
+                        Duration.ofMillis(uplinkFreeMillis - world.millis()),
+                        () -> new Delivery(next).attempt(preferred));
+            } else new Delivery(next).attempt(preferred);
+        }
     }
 
     private void saved(SentBatch sent, SaveOutcome.Saved receipt) {
@@ -307,13 +352,11 @@ public final class SimulatedSource {
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
         NodeId node = node(member);
-        lastSentMillis.put(node, world.millis());
         if (sent.firstOfferedTo == null) sent.firstOfferedTo = node;
-        wasForwarded |= !cluster.trioOf(site, name, sent.batch.from()).members().contains(node);
         cluster.<SaveOutcome>call(
                 node,
-                (_, reply) ->
-                        cluster.clientLoops(node).save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
+                (_, reply) -> cluster.clientLoops(node)
+                        .save(site.name(), sent.stream, sent.batch, manner.sendsHeadsUps() ? 1 : failoverMillis, reply),
                 outcome -> settled.accept(sent.record(node, outcome)),
                 () -> settled.accept(false));
     }
@@ -321,7 +364,7 @@ public final class SimulatedSource {
     private final class Delivery {
         private final SentBatch sent;
         private final boolean[] busy = new boolean[nodes];
-        private long waitMillis = manner == Manner.TURN_TAKING || manner == Manner.RETURNING ? 1000 : 50;
+        private long waitMillis = manner.hedgeMillis();
         private final long startMillis = world.millis();
         private final Set<NodeId> unreached = new HashSet<>();
         private boolean done;

@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.gateway.inlet.Inlets;
 import dev.braid.gateway.inlet.MailedInlet;
 import dev.braid.gateway.inlet.MovingConnections;
+import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
@@ -53,6 +54,18 @@ public final class SimulatedClientLoops {
             reader.inlet.whenTaken(reader.untakenNanos::remove);
             arrived.run();
         });
+    }
+
+    public void headsUp(String site, HeadsUp headsUp, Consumer<Boolean> passedOn) {
+        Consumer<Ingest> passOn = told -> {
+            told.headsUp(site, headsUp);
+            passedOn.accept(true);
+        };
+        if (readers.isEmpty()) passOn.accept(ingest);
+        else {
+            Reader reader = readers.get(Math.floorMod(headsUp.source().hashCode(), readers.size()));
+            reader.loop.schedule(0, () -> reader.inlet.tell(passOn));
+        }
     }
 
     public List<PausableLoop> loops() {

@@ -1,0 +1,69 @@
+# Closing by lease
+
+This replaces [Closing by one short rule](one-short-rule.md), and keeps its read-through times, polls and outages.
+
+## The problem
+
+Closing tried to tell a dead probe from a held-up one by what the nodes did not hear. A probe got half a second if every node could vouch that it would have
+heard it, and longer otherwise. That took 3,574 lines, and was wrong both ways. The README listed five ways in which a sound probe got late rows. On 390 machines,
+58 of 62 waits "because a node has failed or hears no source" were at sites with no failed node, and five single probes each held every query for 3 s.
+
+A node that is cut off from its senders sees what it would see if they had died. So no rule can give an undeclared probe a short wait from facts alone, and we built none.
+
+## The rule
+
+A source's lease is its grace and its declared failover time, or `failover_grace`. It doesn't depend on the nodes' health. A source that declares 0 asks for its
+failover time with a heads-up, when a window lacks a receipt. A member that has read all that reached it for a whole lease asks its peers, and each answers with one number: what is left of the lease there.
+
+`Hearing`, `ExpectedRequests`, `Soundness`, `SeatlessWitness`, `ClockLag`, `IdleTime`, `ReceiptTime`, `Evidence` and `GraceVerdict` went. The outage detector lost its five states, and keeps two medians:
+how long half of the sources have been silent, and how far half are behind.
+
+## What the model found
+
+`LeaseModel` has a source that owes two batches, and members that may be slow, refuse, or be cut off from their senders. We wrote it before the code, and its first three runs failed.
+
+| Run | What broke | Outcome |
+| --- | --- | --- |
+| 1 | A heads-up went only to the slow node that had the batch. | We said that it must go to another node. |
+| 2 | It went to one other node, which was slow, and then the next batch went there too. | A sender tells every node that it knows, at least two. |
+| 3 | One node was cut off from its senders, and the second held the batch for longer than the lease. | Two faults. A holder's veto would only race the first answer, so this is a stated limit. |
+
+It also shows that peers must hear of a slow answer. A receipt can take just under the failover time, and the next batch then needs that time again if the holder dies. 0.6 assumed that peers held a request as long as this member last had.
+Now the holder sends a few bytes with its next block, and only for a source that is behind.
+
+## The budget
+
+Every batch renews a lease, so something else must end the wait for a slow clock or a narrow uplink.
+
+| Option | Outcome |
+| --- | --- |
+| A fixed deadline for each window, put off by the time that members held the source | On paper only. A member that is slow and then dies takes that credit with it. |
+| Two leases of holding, and time in which the lag shrinks is free | Built first. It made rows late in 10 or more of 200 seeds of `ProbeHabitsTest`, all with long failures beside probes that go back to the failed node, and keep up. |
+| Half a minute of being behind, of which two leases may be further behind than the lease | Chosen. Those seeds pass, and a probe that loses ground goes in under 3 s. |
+
+Each of these cost a failing test before it was right:
+
+- **Held time counts twice.** A probe that needs 110 ms of its own for a batch of 250 keeps up with quick receipts, and falls behind with slow ones.
+- **A gain is measured against the best lag since the worst,** and repays what was spent since. Against the last batch, an uneven slow clock gains half of the time. Without repayment, a backlog that comes in bursts pays for every pause.
+- **A silence that outlasted the lease is free.** The source is still awaited only because the site excused it.
+- **A budget that has been spent for a grace takes no more credit.** Nine slow clocks at a slow site were otherwise given up on one or two at a time, for 20 s.
+- **A source that is not awaited spends too,** up to its limit. Otherwise a rolling restart made the trio await a slow clock again.
+
+## Wrong guesses
+
+- We deleted the pings of a waiting member along with the check that they served. Four tests of full disks then never ended their wait: with no batches to copy, those pings were how members heard that each other's disks were full.
+- We deleted the fetch past a quiet peer as rare. With two members cut from each other, one in a hundred ordinary days then held a window for seconds.
+- Half of the sources "a little overdue" first counted the dead ones. One dead probe of four, and one that was 220 ms late, then restarted the wait for ever.
+- A heads-up went to the shard that the catalog named. Two trios agree on a move before the catalog records it, and seed 32 of `RandomFaultsTest` had a late probe in between.
+
+## What it costs
+
+In virtual time, from a window's end to its seal:
+
+| A probe dies that | 0.6, all nodes sound | 0.6, beside a failed or unused node | Now |
+| --- | --- | --- | --- |
+| Sends heads-ups | | | 0.5 s |
+| Declares 500 ms | 0.5 s | 1 s | 1 s |
+| Declares nothing | 0.5 s | 10 s | 10 s |
+
+Two kinds of probe that 0.6 waited for now get late rows. One is cut off from one node after another for over 10 s, by cuts that each take eight senders. The other loses time at a failed node with every batch, for over half a minute.

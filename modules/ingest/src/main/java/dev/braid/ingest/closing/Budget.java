@@ -1,0 +1,120 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.wire.Windows;
+
+/**
+ * The time for which a source may stay behind by its own doing. A slow clock or a narrow uplink renews its lease with every batch, and
+ * would otherwise hold windows for ever. It may be behind for half a minute, and further behind than its lease for two leases. A minute at
+ * the present earns that back. A source that has never been there has only its grace.
+ */
+final class Budget {
+    private static final long BEHIND_MILLIS = 30_000, LEASES = 2, REFILL_MILLIS = 60_000;
+    private static final long UNMEASURED = Integer.MAX_VALUE;
+
+    /** A source that waits for each receipt may need as long again to send the next batch. */
+    private static final long HELD_FACTOR = 2;
+
+    /** A backlog costs nothing while it shrinks by a tenth of the time that passes. */
+    private static final long GAIN_FACTOR = 10;
+
+    /** The least that its batches have lagged behind the present. Its clock is no slower than that. */
+    long leastLagMillis = UNMEASURED;
+
+    private final Source source;
+    private final Availability availability;
+    private long behindMillis, farBehindMillis, mostBehindMillis, mostFarBehindMillis;
+    private boolean mayHaveBeenHeldUp;
+    private long spentAt, advancedAt = ReadThrough.NEVER, excusedUntilAt = ReadThrough.NEVER;
+
+    /** Only a lag below the best since the worst is a gain, or an uneven one would gain half of the time. */
+    private long lagMillis, worstLagMillis, bestLagMillis, spentSinceWorstMillis;
+
+    Budget(Source source, Availability availability) {
+        this.source = source;
+        this.availability = availability;
+    }
+
+    boolean isSpent() {
+        return behindMillis > mostBehindMillis || farBehindMillis > mostFarBehindMillis;
+    }
+
+    long spentAt() {
+        return spentAt;
+    }
+
+    /** Its clock may have gone wrong since it was last near the present. */
+    void forgetLag() {
+        leastLagMillis = UNMEASURED;
+    }
+
+    /** The source's gapless coverage has grown from one time to another. */
+    void advance(long from, long until, long nowMillis) {
+        long now = availability.nowAt(), grace = source.stream.graceMillis();
+        long elapsedMillis = Math.min(now - advancedAt, REFILL_MILLIS);
+        long leaseMillis = source.lease.millis(Windows.of(from));
+        if (!isSpent()) spentAt = now;
+        advancedAt = now;
+        lagMillis = nowMillis - until;
+        if (leastLagMillis == UNMEASURED) mayHaveBeenHeldUp = availability.wasTroubledWithin(lagMillis / 2);
+        leastLagMillis = Math.min(leastLagMillis, lagMillis);
+        mostBehindMillis = leastLagMillis <= grace ? BEHIND_MILLIS : grace;
+        mostFarBehindMillis = LEASES * leaseMillis;
+
+        long waitedMillis = nowMillis - source.lease.startMillis(Windows.of(from), from);
+        if (waitedMillis <= grace) {
+            spend(
+                    -elapsedMillis * BEHIND_MILLIS / REFILL_MILLIS,
+                    Math.floorDiv(-elapsedMillis * mostFarBehindMillis, REFILL_MILLIS));
+            markLag();
+            return;
+        }
+        waitedMillis -= availability.lagMillis();
+        if (lagMillis > worstLagMillis) markLag();
+        long ownMillis =
+                isOwnDoing(elapsedMillis, leaseMillis) ? Math.clamp(waitedMillis - grace, 0, elapsedMillis) : 0;
+        if (lagMillis < worstLagMillis) spentSinceWorstMillis += ownMillis;
+        long repaidMillis = Math.clamp(GAIN_FACTOR * (bestLagMillis - lagMillis), 0, spentSinceWorstMillis);
+        spentSinceWorstMillis -= repaidMillis;
+        bestLagMillis = Math.min(bestLagMillis, lagMillis);
+        spend(ownMillis - repaidMillis, Math.clamp(waitedMillis - leaseMillis, 0, ownMillis) - repaidMillis);
+        if (behindMillis == 0) markLag();
+    }
+
+    /** Some member has just answered a request that it held for so long. That may pay for the next batch. */
+    void excuse(long heldMillis, long nowMillis) {
+        long now = availability.nowAt(), grace = source.stream.graceMillis();
+        long creditMillis = Math.min(heldMillis, now - excusedUntilAt);
+        excusedUntilAt = now;
+        leastLagMillis = Math.min(leastLagMillis, nowMillis - heldMillis - source.newestUntil);
+        // No receipt explains a lag that it has always had.
+        if (leastLagMillis <= Windows.DEADLINE_MILLIS || lagMillis > leastLagMillis + grace / 2)
+            creditMillis *= HELD_FACTOR;
+        else if (!mayHaveBeenHeldUp) return;
+        // Otherwise a window with many slow clocks would have to find all of them spent at one moment.
+        if (isSpent() && now - spentAt > grace) return;
+        behindMillis -= creditMillis;
+        farBehindMillis -= creditMillis;
+    }
+
+    private boolean isOwnDoing(long elapsedMillis, long leaseMillis) {
+        long grace = source.stream.graceMillis();
+        boolean mayBeFailingOver = leastLagMillis <= grace
+                && availability.nowAt() - availability.peerFailedAt < source.stream.failoverGraceMillis();
+        // It would not be awaited after a silence of its own that outlasted its lease.
+        return (source.awaited || !isSpent())
+                && elapsedMillis <= leaseMillis + source.spans.expectedMillis()
+                && !mayBeFailingOver
+                && !availability.wasTroubledWithin(elapsedMillis)
+                && availability.queueMillis() <= grace / 2;
+    }
+
+    private void markLag() {
+        worstLagMillis = bestLagMillis = lagMillis;
+        spentSinceWorstMillis = 0;
+    }
+
+    private void spend(long millis, long farMillis) {
+        behindMillis = Math.max(0, behindMillis + millis);
+        farBehindMillis = Math.max(0, farBehindMillis + farMillis);
+    }
+}
