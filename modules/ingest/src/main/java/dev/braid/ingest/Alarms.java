@@ -33,14 +33,14 @@ final class Alarms {
 
     private static void inspect(TrioMember member, Findings found) {
         String trio = "trio " + member.trio().name();
-        if (member.admission.isStuck())
+        if (member.core.admission.isStuck())
             found.add(
                     "ingest-disk-stuck",
                     trio,
                     "A write to the log of " + trio + " has not ended for over 5 s.",
                     "This node refuses batches, and holds no second copies.",
                     "Check this node's disk. The node recovers by itself once the disk answers.");
-        else if (member.admission.isFull())
+        else if (member.core.admission.isFull())
             found.add(
                     "ingest-disk-full",
                     trio,
@@ -57,7 +57,8 @@ final class Alarms {
                     "Exports and replays of their windows wait at this node.",
                     "Bring the other members up, and check this disk.");
         for (TrioPeer peer : member.peers)
-            if (member.fencing.keepsWaiting(peer) && !member.peers.other(peer).isOpen())
+            if (member.recovering.fencing.keepsWaiting(peer)
+                    && !member.peers.other(peer).isOpen())
                 found.add(
                         "ingest-fence-stuck",
                         trio,
@@ -65,7 +66,7 @@ final class Alarms {
                                 + member.peers.other(peer).id() + " is not here to agree to its return.",
                         "The site saves nothing, and results are stale.",
                         "Start " + member.peers.other(peer).id() + ", on an empty disk if need be, or replace it.");
-        if (member.recovery.hasLostHistory()) {
+        if (member.recovering.recovery.hasLostHistory()) {
             found.add(
                     "ingest-history-lost",
                     trio,
@@ -80,13 +81,13 @@ final class Alarms {
                             + " or see the runbook for how to go on from the one that is left.");
             return;
         }
-        if (!member.recovery.isReady()) {
+        if (!member.recovering.recovery.isReady()) {
             found.add(
                     "ingest-merging",
                     trio,
-                    "This node has just started in " + trio + ", and is " + member.recovery.activity() + ".",
+                    "This node has just started in " + trio + ", and is " + member.recovering.recovery.activity() + ".",
                     "It takes no batches. If a second member is down, the site saves nothing and results are stale.",
-                    member.recovery.isHeldUpForLong()
+                    member.recovering.recovery.isHeldUpForLong()
                             ? "Start that member, on an empty disk if need be, or replace it. As a last resort, override the wait:"
                                     + " if this node's disk is not current, that can lose acknowledged batches and change a window."
                             : "This passes by itself once the trio's members run. Start any that doesn't.");
@@ -100,28 +101,28 @@ final class Alarms {
                         peer.id() + " of " + trio + " is silent or restarting, or its disk is full or stuck.",
                         member.peers.anyStoring()
                                 ? "The trio can't survive another failure. "
-                                        + (member.fencing.excuses(peer)
+                                        + (member.recovering.fencing.excuses(peer)
                                                 ? "It is fenced off, so either of the others may restart."
                                                 : "A member that restarts has to wait for it.")
                                 : "This machine is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
-        if (member.refill.unfilledPeer() instanceof TrioPeer peer)
+        if (member.recovering.refill.unfilledPeer() instanceof TrioPeer peer)
             found.add(
                     "ingest-history-in-doubt",
                     trio,
                     "This node and " + peer.id() + " of " + trio + " lost their disks before either was refilled.",
                     "Batches that only those two held are gone, so exports of earlier times are refused.",
                     "Start one of them on its own disk. If both are gone, run `braid nodes stop-waiting --force` for this node.");
-        else if (!member.isWhole())
+        else if (!member.recovering.isWhole())
             found.add(
                     "ingest-history-incomplete",
                     trio,
                     "This node is still merging the history of " + trio + ".",
                     "Old batches may have only one copy.",
                     "Wait for this to pass before you stop another member.");
-        if (member.isStoring() ? member.peers.anyStoring() : member.peers.bothStoring())
+        if (member.recovering.isStoring() ? member.peers.anyStoring() : member.peers.bothStoring())
             inspectWindows(member, trio, found);
-        inspectSources(member.roster.culprits(), trio, found);
+        inspectSources(member.core.roster.culprits(), trio, found);
         long skew = member.peers.ownClockErrorMillis();
         if (!member.peers.knowsSiteClock())
             found.add(
@@ -212,7 +213,7 @@ final class Alarms {
         long window = member.ledger.closedBefore();
         long due = Windows.deadlineMillis(window);
         if (member.peers.siteMillis() <= due) return;
-        GracePeriod.Wait wait = member.grace.current();
+        GracePeriod.Wait wait = member.closing.grace.current();
         List<SourceId> sources = wait.sources();
         if (sources.isEmpty()) return;
         List<String> names =

@@ -72,12 +72,7 @@ final class Crossings {
                 hold(offer, followed(offer, reply));
             }
             case REFERRED_BACK -> takeBack(offer, followed(offer, reply));
-            case BATCH -> {
-                if (moves.buckets().isUndivided()) {
-                    loads.sample(moves.buckets(), offer.batch());
-                    saver.save(offer, UnaryOperator.identity(), followed(offer, reply));
-                } else route(offer, reply);
-            }
+            case BATCH -> route(offer, reply);
         }
     }
 
@@ -87,9 +82,7 @@ final class Crossings {
         Buckets buckets = moves.buckets();
         int bucket = buckets.bucketOf(batch.source());
         String owner = buckets.ownerAt(bucket, batch.from());
-        if (batch.oneOff() != null) saver.save(offer, UnaryOperator.identity(), reply);
-        else if (reachesUndecidedMove(bucket, batch.until()))
-            followed(offer, reply).accept(UNDECIDED);
+        if (reachesUndecidedMove(bucket, batch.until())) followed(offer, reply).accept(UNDECIDED);
         else if (!owner.equals(shard)) carrier.carry(owner, offer, reply);
         else saveOwn(offer, bucket, followed(offer, reply));
     }

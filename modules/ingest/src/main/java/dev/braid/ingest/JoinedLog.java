@@ -34,7 +34,7 @@ final class JoinedLog {
     /** @param further the trio's other shards, which may become more */
     JoinedLog(TrioMember first, List<LocalShard> further) {
         this.first = first.sealed;
-        hasMerged = first.recovery::isReady;
+        hasMerged = first.recovering.recovery::isReady;
         awaitsFormerLateBatches = first.exports::awaitsFormerLateBatches;
         shardsOnDisk = first.store.shardsOnDisk();
         this.further = further;

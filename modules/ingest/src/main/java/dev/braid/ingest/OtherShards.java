@@ -47,12 +47,13 @@ final class OtherShards implements Offer.Carrier, Caller, OutageDetector.Sibling
 
     @Override
     public void ask(Function<OutageDetector, Tally> question, Consumer<List<Tally>> answers) {
-        loop.toNode(() ->
-                LocalShard.askEach(siblings.get(), member -> question.apply(member.outages), loop.onShard(answers)));
+        loop.toNode(() -> LocalShard.askEach(
+                siblings.get(), member -> question.apply(member.closing.outages), loop.onShard(answers)));
     }
 
     @Override
     public void tell(Consumer<OutageDetector> news) {
-        loop.toNode(() -> siblings.get().forEach(sibling -> sibling.tell(member -> news.accept(member.outages))));
+        loop.toNode(() ->
+                siblings.get().forEach(sibling -> sibling.tell(member -> news.accept(member.closing.outages))));
     }
 }

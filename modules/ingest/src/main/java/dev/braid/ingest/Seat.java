@@ -51,7 +51,7 @@ final class Seat {
         self = loops.numbered(Shard.FIRST).self;
         buckets = catalog.topology().site(trio.site()).buckets();
         first = start(Shard.FIRST, catalog, firstWindow).member();
-        if (isFounder) first.recovery.startAsFounder();
+        if (isFounder) first.recovering.recovery.startAsFounder();
         log = new JoinedLog(first, further);
         followShards(catalog);
     }
@@ -114,8 +114,8 @@ final class Seat {
     /** Only the source's shard knows whether it is live. A node with no room for such a one can vouch for no shard's sources. */
     void refused(SourceId source, long presentWindow) {
         for (LocalShard shard : shardsAwaiting(source.name(), presentWindow))
-            shard.<Boolean>ask((member, answer) -> answer.accept(member.witness.refused(source)), mayBeLive -> {
-                if (mayBeLive) tell(member -> member.availability.refused());
+            shard.<Boolean>ask((member, answer) -> answer.accept(member.closing.witness.refused(source)), mayBeLive -> {
+                if (mayBeLive) tell(member -> member.core.availability.refused());
             });
     }
 
@@ -127,13 +127,13 @@ final class Seat {
 
     /** Whether some shard has lost its past. Giving that up gives up the others' too, so they must confirm nothing meanwhile. */
     boolean isPartlyLost() {
-        return !further.isEmpty() && (hasLostHistory || first.recovery.hasLostHistory());
+        return !further.isEmpty() && (hasLostHistory || first.recovering.recovery.hasLostHistory());
     }
 
     boolean isReady() {
         for (LocalShard shard : further)
             if (shard.isUsed() && (!shard.state().standing().ready() || shard.standsStill())) return false;
-        return first.recovery.isReady();
+        return first.recovering.recovery.isReady();
     }
 
     boolean isHeir() {
@@ -168,7 +168,7 @@ final class Seat {
 
     boolean isBeingHedged() {
         for (int i = 0; i < further.size(); i++) if (further.get(i).state().isBeingHedged()) return true;
-        return first.intake.isBeingHedged();
+        return first.saving.intake.isBeingHedged();
     }
 
     long oldestOpenWindow() {
@@ -184,8 +184,9 @@ final class Seat {
 
     /** The trio's high-water mark, or 0. It stands still while that would lie in some shard's gap. See {@link HighWater}. */
     long mark() {
-        if (trio.keepsTables() || !first.recovery.isReady()) return mark;
-        long sealedBefore = first.refill.highWater.vouchedBefore(), quietUntil = first.refill.highWater.quietUntil();
+        if (trio.keepsTables() || !first.recovering.recovery.isReady()) return mark;
+        long sealedBefore = first.recovering.refill.highWater.vouchedBefore(),
+                quietUntil = first.recovering.refill.highWater.quietUntil();
         for (int i = 0; i < further.size(); i++) {
             HighWater.Level level = further.get(i).state().highWater();
             sealedBefore = Math.min(
@@ -204,7 +205,7 @@ final class Seat {
         if (unwitnessedUntil == 0) exportShards(stream, from, last, withArrivals, reply);
         else
             catalogCheck.accept(isNewest -> {
-                if (isNewest) tell(member -> member.recovery.confirmedByCatalog(unwitnessedUntil));
+                if (isNewest) tell(member -> member.recovering.recovery.confirmedByCatalog(unwitnessedUntil));
                 exportShards(stream, from, last, withArrivals, reply);
             });
     }

@@ -35,12 +35,7 @@ final class ShardLoop {
     }
 
     /** What all of a node's loops share. */
-    record Common(
-            NodeId self,
-            long machine,
-            LogBudget budget,
-            AtomicLong cluster,
-            AtomicBoolean doubtsCatalog) {}
+    record Common(NodeId self, long machine, LogBudget budget, AtomicLong cluster, AtomicBoolean doubtsCatalog) {}
 
     final Common common;
     final Platform platform;

@@ -141,7 +141,7 @@ public final class TrioIngest implements Ingest {
     public void echoed(String trio, long mark) {
         if (seats.get(trio) instanceof Seat seat)
             seat.tell(member -> {
-                member.recovery.hearSender(mark);
+                member.recovering.recovery.hearSender(mark);
                 member.wake();
             });
     }
@@ -254,7 +254,7 @@ public final class TrioIngest implements Ingest {
 
     private void passOn(HeadsUp headsUp, String shard) {
         String trio = Shard.trioOf(shard);
-        if (findShard(shard) instanceof LocalShard local) local.tell(member -> member.headsUp(headsUp));
+        if (findShard(shard) instanceof LocalShard local) local.tell(member -> member.closing.headsUp(headsUp));
         else if (isOpened(trio) && !seats.containsKey(trio))
             for (NodeId member :
                     Objects.requireNonNull(catalog).topology().trio(trio).members())
@@ -310,14 +310,14 @@ public final class TrioIngest implements Ingest {
     public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
         if (findSite(site) instanceof Site found
                 && findShard(Ingest.shardOf(found.buckets(), batch)) instanceof LocalShard shard)
-            shard.tell(member -> member.noteParsed(fingerprint, member.intake.labelOf(stream, batch)));
+            shard.tell(member -> member.noteParsed(fingerprint, member.saving.intake.labelOf(stream, batch)));
     }
 
     @Override
     public void findParsed(String site, String stream, Digest fingerprint, Consumer<Optional<Batch>> found) {
         LocalShard.askEach(
                 shardsAt(site),
-                member -> Optional.ofNullable(member.parsedBodies.find(stream, fingerprint)),
+                member -> Optional.ofNullable(member.saving.parsedBodies.find(stream, fingerprint)),
                 batches ->
                         found.accept(batches.stream().flatMap(Optional::stream).findFirst()));
     }
@@ -330,7 +330,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public boolean hasJustWoken() {
-        for (Seat seat : seats.values()) if (seat.first().hasJustWoken()) return true;
+        for (Seat seat : seats.values()) if (seat.first().closing.hasJustWoken()) return true;
         return false;
     }
 
@@ -410,7 +410,7 @@ public final class TrioIngest implements Ingest {
     @Override
     public void mayHaveStoodStill(long sinceNanos) {
         long millis = (loop.nanos() - sinceNanos) / 1_000_000, sinceAt = readThrough.nowAt() - millis;
-        if (Availability.isAStop(millis)) tellAll(member -> member.availability.wasStopped(sinceAt));
+        if (Availability.isAStop(millis)) tellAll(member -> member.core.availability.wasStopped(sinceAt));
     }
 
     @Override
@@ -421,7 +421,7 @@ public final class TrioIngest implements Ingest {
     @Override
     public void turnedAway() {
         forwarding.noteRefusal();
-        tellAll(member -> member.availability.refusedUnknownSource());
+        tellAll(member -> member.core.availability.refusedUnknownSource());
     }
 
     @Override
@@ -432,7 +432,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void brokenOff(String stream, String source) {
-        tellOf(source, member -> member.witness.brokenOff(new SourceId(stream, source)));
+        tellOf(source, member -> member.closing.witness.brokenOff(new SourceId(stream, source)));
     }
 
     @Override
@@ -444,7 +444,7 @@ public final class TrioIngest implements Ingest {
         for (LocalShard shard : shards) loops.offeredTo(shard.number);
         LocalShard.askEach(
                 shards,
-                member -> member.roster.isCatchingUp(new SourceId(stream, source)),
+                member -> member.core.roster.isCatchingUp(new SourceId(stream, source)),
                 answers -> reply.accept(answers.contains(true)));
     }
 
@@ -452,20 +452,20 @@ public final class TrioIngest implements Ingest {
     public void release(String site, Consumer<Integer> reply) {
         LocalShard.askEach(
                 shardsAt(site),
-                TrioMember::release,
+                member -> member.closing.release(),
                 counts ->
                         reply.accept(counts.stream().mapToInt(Integer::intValue).sum()));
     }
 
     @Override
     public void stopWaitingForDeadMembers(Consumer<List<NodeId>> reply) {
-        orderAll(TrioMember::stopWaiting, reply);
+        orderAll(member -> member.recovering.stopWaiting(), reply);
     }
 
     @Override
     public void acceptLoss(List<String> trios, Consumer<List<String>> reply) {
         orderAll(
-                member -> trios.contains(Shard.trioOf(member.trio().name())) && member.recovery.acceptLoss()
+                member -> trios.contains(Shard.trioOf(member.trio().name())) && member.recovering.recovery.acceptLoss()
                         ? Optional.of(member.trio().name())
                         : Optional.empty(),
                 reply);
@@ -512,7 +512,8 @@ public final class TrioIngest implements Ingest {
     }
 
     private void noticeStall() {
-        if (!seats.isEmpty()) seats.firstEntry().getValue().first().peerWatch.wake();
+        if (!seats.isEmpty())
+            seats.firstEntry().getValue().first().closing.peerWatch.wake();
         else if (isWatchingForStalls && Availability.isAStop(readThrough.nowAt() - seenAt))
             readThrough.stoodStillSince(seenAt);
         seenAt = readThrough.nowAt();
@@ -603,10 +604,10 @@ public final class TrioIngest implements Ingest {
                 case STORING ->
                     shard.serve(
                             (member, answer) -> answer.accept(
-                                    new WireWriter().bool(member.isStoring() && member.peers.anyStoring())),
+                                    new WireWriter().bool(member.recovering.isStoring() && member.peers.anyStoring())),
                             reply);
-                case HEADS_UP -> shard.serve((member, _) -> member.headsUp(HeadsUp.read(in)), reply);
-                case MOVE -> shard.serve((member, answer) -> answer.accept(member.moves.answer(in)), reply);
+                case HEADS_UP -> shard.serve((member, _) -> member.closing.headsUp(HeadsUp.read(in)), reply);
+                case MOVE -> shard.serve((member, answer) -> answer.accept(member.saving.moves.answer(in)), reply);
                 case EXPORT ->
                     forwarding.serveExport(seat, openTrios(seat.trio().site()).size(), in, reply);
                 case EXPORT_PAGE -> forwarding.servePage(in, reply);
