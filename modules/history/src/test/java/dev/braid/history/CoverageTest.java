@@ -21,7 +21,6 @@ import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.TableDefinition;
-import dev.braid.testing.ExpectedToFail;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,14 +129,15 @@ class CoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "0.5's files don't say whether their rows had the field",
-            with = "Expecting code to raise")
     void aColumnThatRelease05DroppedIsNotTakenForNull() throws Exception {
         upgradeFrom05("target INET NOT NULL, rtt_us BIGINT, hops BIGINT");
         cluster.start("a");
         assertThatThrownBy(() -> cluster.ask("a", "SELECT sum(hops) FROM s WHERE site <> 'b'"))
-                .hasMessageContaining("hops");
+                .hasMessageContaining("had hops. To do without, add: ts >= '2027-01-09T09:03:51Z'");
+        assertThat(cluster.ask("a", "SELECT sum(hops) FROM s WHERE site <> 'b' AND ts >= '2027-01-09T09:03:51Z'"))
+                .containsExactly("null");
+        assertThat(cluster.ask("a", "SELECT count(*), sum(rtt_us) FROM s WHERE site <> 'b'"))
+                .containsExactly("1366|24864147");
     }
 
     @Test

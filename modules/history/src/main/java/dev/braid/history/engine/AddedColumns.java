@@ -16,6 +16,7 @@ import dev.braid.history.store.StoredColumn;
 import dev.braid.history.values.JavaFunction;
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,20 +34,31 @@ final class AddedColumns {
                 .toList();
     }
 
-    /** The scan with those columns, in the place of its other fields. */
+    /** The scan with those columns, in the place of its other fields. Where a file has none, reading such a column fails the question. */
     String fillIn(Scans.Scan scan) throws SQLException {
         List<StoredColumn> stored = StoredColumn.of(RawColumns.of(new Schema(fields)));
-        var items = new StringBuilder("SELECT * EXCLUDE (" + RawColumns.OTHER_FIELDS + ")");
+        var items = new StringBuilder(
+                scan.hasOtherFields() ? "SELECT * EXCLUDE (" + RawColumns.OTHER_FIELDS + ")" : "SELECT *");
         for (int c = fields.size() - 1;
                 c > 0 && SpoolWriter.shapeOf(new Schema(fields.subList(0, c + 1))) != scan.shape();
                 c--) {
-            String value = functionFor(c) + "(" + RawColumns.OTHER_FIELDS + ")::" + Scans.typeInJson(stored.get(c));
+            String text =
+                    scan.hasOtherFields() ? functionFor(c) + "(" + RawColumns.OTHER_FIELDS + ")" : unknown(c, scan);
+            String value = text + "::" + Scans.typeInJson(stored.get(c));
             items.append(", ")
                     .append(Scans.fromJson(value, stored.get(c)))
                     .append(" AS ")
                     .append(Database.name(stored.get(c).name()));
         }
         return items + " FROM (" + scan.sql() + ")";
+    }
+
+    private String unknown(int column, Scans.Scan scan) {
+        Instant end = Instant.ofEpochSecond(scan.endWindow());
+        return "error("
+                + Database.text("the files of the rows before " + end + " don't say whether those had "
+                        + fields.get(column).name() + ". To do without, add: ts >= '" + end + "'")
+                + ")";
     }
 
     private String functionFor(int column) throws SQLException {

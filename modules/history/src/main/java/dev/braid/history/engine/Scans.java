@@ -33,7 +33,7 @@ final class Scans {
     private static final int MOST_LINE_BYTES = 24 << 20;
 
     /** A SELECT of the files of one shape and format. */
-    record Scan(int shape, boolean hasOtherFields, String sql) {}
+    record Scan(int shape, boolean hasOtherFields, long endWindow, String sql) {}
 
     private record Kind(int shape, boolean hasOtherFields, Piece.Format format, boolean isWhole) {}
 
@@ -45,8 +45,7 @@ final class Scans {
     static List<Scan> of(Job.Kind rows, List<String> files, Span span) throws IOException {
         var kinds = new LinkedHashMap<Kind, List<String>>();
         for (String file : files.reversed()) {
-            Piece piece = Objects.requireNonNull(
-                    Piece.named(Path.of(file).getFileName().toString()));
+            Piece piece = pieceOf(file);
             kinds.computeIfAbsent(
                             new Kind(
                                     piece.shape(),
@@ -69,6 +68,10 @@ final class Scans {
             scans.add(new Scan(
                     kind.getKey().shape(),
                     kind.getKey().hasOtherFields(),
+                    kind.getValue().stream()
+                            .mapToLong(file -> pieceOf(file).span().to())
+                            .max()
+                            .orElseThrow(),
                     "SELECT * FROM " + scan + (kind.getKey().isWhole() ? "" : inSpan)));
         }
         return scans;
@@ -86,6 +89,10 @@ final class Scans {
                     columns = {'window': 'BIGINT', 'partial': 'BOOLEAN', 'more_rows': 'BIGINT'})
                 WHERE "window" >= %s AND "window" < %s""".formatted(list(spooled), MOST_LINE_BYTES, span.from(), span.to()));
         return scans;
+    }
+
+    private static Piece pieceOf(String file) {
+        return Objects.requireNonNull(Piece.named(Path.of(file).getFileName().toString()));
     }
 
     static String union(List<String> selects) {

@@ -57,8 +57,8 @@ final class View {
                 "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
         };
         for (Scans.Scan scan : Scans.of(relation.kind(), relation.files(), relation.span())) {
-            String rows =
-                    "SELECT " + shown + " FROM (" + (scan.hasOtherFields() ? added.fillIn(scan) : scan.sql()) + ")";
+            String rows = "SELECT " + shown + " FROM ("
+                    + (relation.kind() == Job.Kind.RAW_ROWS ? added.fillIn(scan) : scan.sql()) + ")";
             // A stream only ever gains columns.
             parts.add(scan.shape() == shape || relation.kind() == Job.Kind.RAW_ROWS ? rows : renamed(rows));
         }
