@@ -173,6 +173,7 @@ paths:
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/version"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
         - $ref: "#/components/parameters/force"
       requestBody:
@@ -246,6 +247,7 @@ paths:
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/version"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
         - $ref: "#/components/parameters/force"
       requestBody:
@@ -286,6 +288,7 @@ paths:
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/version"
       requestBody:
         required: true
         content: {application/json: {schema: {type: array, items: {type: object}}}}
@@ -297,6 +300,7 @@ paths:
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/version"
       requestBody:
         required: true
         content: {application/json: {schema: {type: array, items: {type: object}}}}
@@ -309,10 +313,19 @@ paths:
     post:
       summary: Inserts, replaces or deletes one row, if it is still as it was read
       x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/version"
       requestBody:
         required: true
         description: The row before and after. Null stands for no row.
         content: {application/json: {schema: {type: array, minItems: 2, maxItems: 2, items: {}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/table-version:
+    get:
+      summary: Gives a version to send with a change to tables, so that it can undo no later one
+      x-role: read
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
@@ -594,6 +607,8 @@ paths:
     post:
       summary: Restores a backup
       x-role: admin
+      parameters:
+        - {name: without_queries, in: query, description: "With true, it starts no query, so that the tables can be filled first.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {type: object}}}
@@ -607,6 +622,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, description: "The table's id, from the restore's `table_ids`.", schema: {type: string}}
         - {name: continues, in: query, description: "With true, these rows follow others, of which none was left out.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/version"
       requestBody:
         required: true
         content: {application/json: {schema: {type: array, items: {type: object}}}}
@@ -631,6 +647,7 @@ components:
     login: {type: apiKey, in: cookie, name: braid_session, description: A change also needs the header X-Braid-Console.}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
+    version: {name: version, in: query, description: "From /v1/table-version. A change to rows that would undo a later one gets 412.", schema: {type: string}}
     dry_run: {name: dry_run, in: query, description: "Makes every check, changes nothing, and answers as /v1/explain does.", schema: {type: boolean}}
     force: {name: force, in: query, description: Accepts the risk that the refusal names., schema: {type: boolean}}
   responses:

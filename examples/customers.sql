@@ -151,13 +151,13 @@ WITH terms AS (
   GROUP BY customer, name, kind, prefix
 ), states AS (
   SELECT THIS_SECOND() AS ts, a.customer, a.name, a.kind, a.prefix, a.seen, a.last_met, a.times,
-         COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS muted,
+         COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS muted, r.name IS NOT NULL AS has_a_rule,
          r.kind = a.kind AND r.prefix = a.prefix AND r.bound = a.bound AND r.places = a.places AS has_its_terms
   FROM alerts a LEFT JOIN terms r ON r.customer = a.customer AND r.name = a.name
   WHERE a.times > 0
 ), newest AS (
   SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(last_met) AS last_met, ARG_MAX(times, ts) AS times,
-         ARG_MAX(muted, ts) OR ARG_MAX(muted, ts) FILTER (WHERE has_its_terms) AS muted
+         ARG_MAX(muted, ts) FILTER (WHERE has_a_rule) OR ARG_MAX(muted, ts) FILTER (WHERE has_its_terms) AS muted
   FROM HOP(TABLE states, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' SECOND)
   GROUP BY customer, name, kind, prefix
   HAVING MAX(ts) = THIS_SECOND()

@@ -48,19 +48,14 @@ def together(jobs):
 
 
 def race():
-    """A tenant asks for most of its room at every node at once, and all tenants ask for one key."""
+    """A tenant asks for most of its room at every node at once."""
     turn, tenant = next(ids), random.choice(TENANTS)
     room = together({n: (tenant, "INSERT INTO own VALUES " + ",".join(f"('{tenant}', {turn}, {n}, {k})" for k in range(70)), node) for n, node in enumerate(c.nodes[:random.choice([1, 2, 5])])})
-    key = together({t: (t, f"INSERT INTO shared VALUES ({turn}, '{t}')") for t in TENANTS})
     status, reply = c.api("select", f"SELECT n, count(*) AS rows FROM own WHERE turn = {turn} GROUP BY n")
     if status == 200:
         held = {r["n"]: r["rows"] for r in reply["rows"]}
         if len(held) > 1: bad("a quota holds over all nodes", room, held)
         if any(held.get(n, 0) not in {200: [70], 0: [0, 70], 503: [0, 70]}.get(status, [0]) for n, status in room.items()): bad("a change is as answered", room, held)
-    status, reply = c.api("select", f"SELECT o FROM shared WHERE k = {turn}")
-    if status == 200:
-        holders = [r["o"] for r in reply["rows"]]
-        if any(status not in (0, 503) and (status == 200) != (t in holders) for t, status in key.items()): bad("one tenant gets a key", key, holders)
     c.api("sql", f"DELETE FROM own WHERE turn <= {turn}")
 
 
@@ -83,8 +78,7 @@ def strike(fault, node):
 
 
 c = Cluster({"ams": 3, "fra": dict(nodes=2, streams=[])}, """CREATE STREAM m (ts TIMESTAMP NOT NULL, o VARCHAR NOT NULL, k BIGINT NOT NULL);
-    CREATE TABLE own (o VARCHAR NOT NULL, turn BIGINT, n BIGINT, k BIGINT, PRIMARY KEY (o, turn, n, k)) WITH (tenant_column = 'o');
-    CREATE TABLE shared (k BIGINT PRIMARY KEY, o VARCHAR NOT NULL) WITH (tenant_column = 'o');""" + query(0), retention="2m", tenant_quotas={"rows": QUOTA})
+    CREATE TABLE own (o VARCHAR NOT NULL, turn BIGINT, n BIGINT, k BIGINT, PRIMARY KEY (o, turn, n, k)) WITH (tenant_column = 'o');""" + query(0), retention="2m", tenant_quotas={"rows": QUOTA})
 c.real_disks()
 c.form()
 tokens = {t: c.braid("token", "--role", "analyst", "--tenant", t).stdout.strip() for t in TENANTS}

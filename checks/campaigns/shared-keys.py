@@ -23,7 +23,6 @@ SQL = f"""CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT, who VARCHA
 CREATE VIEW kv AS SELECT ts, k, v FROM s;
 CREATE TABLE staff (who VARCHAR NOT NULL, k BIGINT, g BIGINT, v BIGINT, PRIMARY KEY (k));
 CREATE TABLE own (who VARCHAR, k BIGINT, g BIGINT, v BIGINT, PRIMARY KEY (who, k)) WITH (tenant_column = 'who');
-CREATE TABLE claimed (who VARCHAR NOT NULL, k BIGINT, g BIGINT, v BIGINT, PRIMARY KEY (k)) WITH (tenant_column = 'who');
 CREATE QUERY counts WITH ({KEPT}, tenant_column = 'who') AS {COUNT};
 CREATE QUERY waits WITH (allowed_lateness = '5 s') AS {COUNT};
 CREATE QUERY hasty WITH ({KEPT}, leave_out_after = '6 s') AS {HOP.format(0)};
@@ -31,7 +30,6 @@ CREATE QUERY hop WITH ({KEPT}) AS {HOP.format(0)};
 CREATE QUERY newest AS SELECT k, v FROM LATEST(TABLE kv, DESCRIPTOR(ts), DESCRIPTOR(k));
 CREATE QUERY of_staff AS SELECT who, k, g, v FROM staff;
 CREATE QUERY of_own WITH ({KEPT}, tenant_column = 'who') AS SELECT who, k, g, v FROM own;
-CREATE QUERY of_claimed AS SELECT who, k, g, v FROM claimed;
 """
 TABLES, QUERIES = re.findall(r"CREATE TABLE (\w+)", SQL), re.findall(r"CREATE QUERY (\w+)", SQL)
 ids, over, broken, tally, record = itertools.count(1), threading.Event(), collections.defaultdict(list), collections.Counter(), collections.defaultdict(list)
@@ -48,7 +46,7 @@ def note(part, **entry):
 
 
 def count(what, status, reply):
-    tally[what, status, "" if status == 200 else re.sub(r"\d+|ams|nyc|tyo|staff|claimed", "#", str(reply))[:170]] += 1
+    tally[what, status, "" if status == 200 else re.sub(r"\d+|ams|nyc|tyo|staff", "#", str(reply))[:170]] += 1
 
 
 def repeat(step, pause, *arguments):

@@ -12,6 +12,7 @@ CREATE STREAM s (ts TIMESTAMP NOT NULL, who VARCHAR, other VARCHAR, note VARCHAR
 CREATE STREAM zzstream (ts TIMESTAMP NOT NULL, zzcolumn VARCHAR);
 CREATE TABLE zztable (k VARCHAR PRIMARY KEY, zzcolumn VARCHAR);
 CREATE TABLE loose (k BIGINT PRIMARY KEY, who VARCHAR, note VARCHAR) {OWN});
+CREATE TABLE own (k BIGINT, who VARCHAR, note VARCHAR, PRIMARY KEY (who, k)) {OWN});
 CREATE QUERY zzquery AS SELECT note AS zzcolumn FROM s;
 CREATE QUERY mine {OWN}, regional_feeds = 'always', retention = '1 d') AS {TEXT} WHERE note <> 'zz in the text';
 """ + "".join(f"CREATE QUERY {name} {OWN}) AS {TEXT};\n" for name in ("swaps", "loses", "returns", "again")) + f"CREATE QUERY gains AS {TEXT};"
@@ -138,9 +139,9 @@ def replacements(read):
 
 def quotas(read, analyst):
     for rows, wanted in (([dict(k=100 + k, who="c7") for k in range(10_001)], 422), ([dict(k=100 + k, who="c7", note="x" * 60_000) for k in range(20)], 413), ([dict(k=100 + k, who="c7") for k in range(10_000)], 200)):
-        if (got := c.call("ams-3", "/v1/tables/loose/rows", json.dumps(rows), method="PUT", headers=bearer(analyst)))[0] != wanted: bad("quota", wanted, got)
+        if (got := c.call("ams-3", "/v1/tables/own/rows", json.dumps(rows), method="PUT", headers=bearer(analyst)))[0] != wanted: bad("quota", wanted, got)
         say(got)
-    if ask(analyst, "/v1/sql", "INSERT INTO loose VALUES (99, 'c7', 'x')", node="ams-2")[0] != 422: bad("quota", "one more row")
+    if ask(analyst, "/v1/sql", "INSERT INTO own VALUES (99, 'c7', 'x')", node="ams-2")[0] != 422: bad("quota", "one more row")
     held = [c.request("ams-3", "/v1/queries/mine/windows", headers=bearer(read)) for _ in range(105)]
     say(tally := collections.Counter(r.status for r in held), held[-1].status != 200 and held[-1].read())
     if not 95 <= tally[200] <= 100: bad("quota", tally)
@@ -153,15 +154,15 @@ def rivals():
     begin = lambda name, node, path, body: pool.submit(c.call, node, path, body, 90, None, bearer(tokens[name]))
     for k in range(50_000, 50_030):
         tries = [begin(name, node, "/v1/sql", f"INSERT INTO loose VALUES ({k}, '{name}', 'x')") for name, node in zip(tokens, c.nodes)]
-        if [t.result()[0] for t in tries] == [200, 200]: bad("one tenant gets a key", k)
-    need(begin("c8", "ams-3", "/v1/tables/loose/rows", json.dumps([dict(k=60_000 + k, who="c8", note="a" * 60_000) for k in range(16)])).result()[0] == 200, "no long rows")
-    slow = begin("c8", "ams-2", "/v1/sql", "DELETE FROM loose WHERE " + " OR ".join(f"note LIKE '%{'a_' * 5000}b{k}%'" for k in range(5)))
+        if [t.result()[0] for t in tries] != [403, 403]: bad("no tenant takes a key that another could have", k)
+    need(begin("c8", "ams-3", "/v1/tables/own/rows", json.dumps([dict(k=60_000 + k, who="c8", note="a" * 60_000) for k in range(16)])).result()[0] == 200, "no long rows")
+    slow = begin("c8", "ams-2", "/v1/sql", "DELETE FROM own WHERE " + " OR ".join(f"note LIKE '%{'a_' * 5000}b{k}%'" for k in range(5)))
     time.sleep(1)
     if c.call("ams-2", "/v1/sql", "INSERT INTO zztable VALUES ('zzk', 'zzv')", 5)[0] != 200: bad("slows nobody", "a DELETE")
     say(slow.result())
     say(statuses := [t.result()[0] for t in [begin("c9", "ams-1", "/v1/select", "SELECT sum(hash(i)) FROM range(10000000000000) t(i)") for _ in range(8)]])
     if statuses.count(429) < 4: bad("quota", "work", statuses)
-    c.call("ams-3", "/v1/sql", "DELETE FROM loose WHERE k >= 50000")
+    c.call("ams-3", "/v1/sql", "DELETE FROM own WHERE k >= 50000")
 
 
 def restore():

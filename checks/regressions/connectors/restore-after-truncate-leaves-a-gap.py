@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A --typed sink has run for longer than the retention. Its query's own table is truncated by mistake, and the sink goes on. Then the whole database is
+"""A --typed sink has run for longer than the retention. Its query's own table is truncated by mistake, and the sink waits. Then the whole database is
 restored from a dump. The sink must deliver the windows since the dump, which Braid still keeps.
 With --slow, only that table is restored, by a COPY that begins at once and lasts 40 s. With --control nothing is truncated."""
 from rig import *
@@ -32,7 +32,7 @@ if SLOW:
     copy.communicate("\n".join(rows) + "\n")
     need(copy.returncode == 0, text_of("copy.log"))
 else:
-    await_windows(3)
+    time.sleep(35)
     subprocess.run(client("pg_restore", "--clean", "dump"), check=True)
 await_windows(8)
 print(*text_of("sink.log").splitlines(True)[-6:])

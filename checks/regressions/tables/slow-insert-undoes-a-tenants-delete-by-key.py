@@ -26,5 +26,5 @@ def scenario(c):
     fine(f"all {tried} rows stayed deleted")
 
 
-RULES = "CREATE TABLE rules (who VARCHAR NOT NULL, k BIGINT PRIMARY KEY) WITH (tenant_column = 'who');"
+RULES = "CREATE TABLE rules (who VARCHAR NOT NULL, k BIGINT, PRIMARY KEY (who, k)) WITH (tenant_column = 'who');"
 WideCluster({"ams": 1, "nyc": 1, "tyo": 1}, TOTALS + RULES).run(scenario)

@@ -118,7 +118,8 @@ export class App {
 
   /** A request that alters the list of queries. @param {string} method @param {string} path @param {string} [body] */
   async changeQueries(method, path, body) {
-    const reply = await this.cluster.change(method, path, body);
+    const changesRows = body && /\b(INSERT\s+INTO|DELETE\s+FROM)\b/i.test(body);
+    const reply = await (changesRows ? this.cluster.changeRows(path, body) : this.cluster.change(method, path, body));
     await this.page('queries', 10).update();
     return reply;
   }

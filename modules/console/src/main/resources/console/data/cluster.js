@@ -192,6 +192,12 @@ export class Cluster {
     return this.#send(method, path, body);
   }
 
+  /** With a version, so that it undoes no later change if it is held up. @param {string} path @param {string} body */
+  async changeRows(path, body) {
+    const { version } = await this.read('table-version');
+    return this.change('POST', `${path}${path.includes('?') ? '&' : '?'}version=${version}`, body);
+  }
+
   /** @param {string} method @param {string} path @param {string} [body] */
   async #send(method, path, body) {
     const options = {

@@ -138,11 +138,11 @@ async function changeRule(cluster, name, decide) {
     const next = decide(current);
     if (next === current) return;
     try {
-      await cluster.change('POST', SWAP, `[${withDigitsOf(current, current)},${withDigitsOf(current, next)}]`);
+      await cluster.changeRows(SWAP, `[${withDigitsOf(current, current)},${withDigitsOf(current, next)}]`);
       return;
     } catch (error) {
-      if (tries === MOST_TRIES || /** @type {{status?: number}} */ (error).status !== 409) throw error;
-      // Two pages that write at once may both be refused.
+      const { status } = /** @type {{status?: number}} */ (error);
+      if (tries === MOST_TRIES || (status !== 409 && status !== 412)) throw error;
       await sleep(Math.random() * RETRY_MS);
     }
   }

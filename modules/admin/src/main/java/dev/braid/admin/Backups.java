@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.RestoreProblems;
+import dev.braid.catalog.RestoreSteps;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.HashMap;
@@ -32,7 +33,10 @@ record Backups(Connection cluster) {
     JsonNode restore(String text) throws IOException {
         ObjectNode backup = parse(text);
         JsonNode tables = backup.path("tables");
-        var answer = (ObjectNode) cluster.send("POST", "catalog/restore", backup.without("tables"));
+        backup.remove("tables");
+        if (tables.isEmpty()) return cluster.send("POST", "catalog/restore", backup);
+        var answer = (ObjectNode) cluster.send("POST", "catalog/restore?without_queries=true", backup);
+        answer.remove("problems");
         for (JsonNode table : tables) {
             String name = table.path("table").asText();
             if (answer.path("table_ids").path(name).textValue() instanceof String id) {
@@ -40,12 +44,20 @@ record Backups(Connection cluster) {
                         id,
                         table.path("rows").valueStream().map(JsonNode::toString).toList());
                 answer.withArray("changes").add(change);
-                answer.set("from_window", change.get("from_window"));
+                answer.put(
+                        "from_window",
+                        Math.max(
+                                answer.path("from_window").asLong(),
+                                change.path("from_window").asLong()));
                 int leftOut = change.path("left_out").asInt();
                 if (leftOut > 0) answer.withArray("problems").add(RestoreProblems.rowsLeftOut(name, leftOut));
             } else answer.withArray("problems").add(RestoreProblems.tableLeftOut(name));
         }
-        return answer;
+        backup.set(RestoreSteps.RESTORED, answer.remove(RestoreSteps.RESTORED));
+        backup.put(RestoreSteps.FILLED_FROM, answer.path("from_window").asLong());
+        var last = (ObjectNode) cluster.send("POST", "catalog/restore", backup);
+        last.withArray("problems").addAll(answer.withArray("problems"));
+        return answer.setAll(last);
     }
 
     /** A part goes in only if the table has all the earlier ones, be they from this restore or from one that failed. */
@@ -54,7 +66,8 @@ record Backups(Connection cluster) {
         while (true) {
             int end = TableUpload.endOfRequest(rows, from);
             String path = "catalog/restore/" + Connection.escape(id) + "?continues=" + (from > 0 && leftOut == 0);
-            var part = (ObjectNode) cluster.send("POST", path, "[" + String.join(",", rows.subList(from, end)) + "]");
+            var part = (ObjectNode)
+                    cluster.changeRows("POST", path, "[" + String.join(",", rows.subList(from, end)) + "]");
             inserted += part.path("inserted").asInt();
             leftOut += part.path("left_out").asInt();
             if (end == rows.size()) return part.put("inserted", inserted).put("left_out", leftOut);

@@ -98,6 +98,10 @@ final class Connection {
         return client().send(method, path, body);
     }
 
+    JsonNode changeRows(String method, String path, Object body) throws IOException {
+        return client().changeRows(method, path, body);
+    }
+
     JsonNode select(String sql, IntConsumer percentDone) throws IOException {
         return client(Site::consoles).select(sql, percentDone);
     }

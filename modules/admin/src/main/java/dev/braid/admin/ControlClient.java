@@ -44,6 +44,7 @@ final class ControlClient {
     private static final Pattern TABLE_ROWS = Pattern.compile("tables/[^/]+/rows");
     private static final Pattern TABLE_PARTS = Pattern.compile("POST catalog/restore/|GET " + TABLE_ROWS);
     private static final int MOST_PAUSES = 30;
+    private static final int MOST_VERSIONS = 10;
     private static final Duration PAUSE_TIME = Duration.ofSeconds(1);
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
 
@@ -96,6 +97,34 @@ final class ControlClient {
         // A change is sent only once, so a question first finds a node that has a catalog and isn't frozen.
         if (!method.equals("GET") && addresses.size() > 1) send("GET", "streams", "");
         return exchange(method, path, body, ControlClient::parse);
+    }
+
+    /** Sends a version with it, so that it undoes nothing later if it gets no answer. While the user still waits, a stale one is just renewed. */
+    JsonNode changeRows(String method, String path, Object body) throws IOException {
+        for (int tries = 1; ; tries++) {
+            String version = send("GET", "table-version", "").path("version").asText();
+            try {
+                return exchange(
+                        method,
+                        path + (path.contains("?") ? "&" : "?") + "version=" + version,
+                        body,
+                        ControlClient::parse);
+            } catch (StaleVersion e) {
+                // A script's other statements can't always be applied twice.
+                if (tries == MOST_VERSIONS || e.reason.contains("has taken effect"))
+                    throw new MalformedException(e.reason);
+            }
+        }
+    }
+
+    private static final class StaleVersion extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final String reason;
+
+        StaleVersion(String reason) {
+            this.reason = reason;
+        }
     }
 
     /** Numbers keep all their digits. */
@@ -160,6 +189,7 @@ final class ControlClient {
                     }
                 JsonNode answer = parse(address, response);
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
+                if (response.statusCode() == 412) throw new StaleVersion(trouble);
                 boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
                 if (response.statusCode() == 429 && pausesLeft-- > 0) {
                     Thread.sleep(PAUSE_TIME);

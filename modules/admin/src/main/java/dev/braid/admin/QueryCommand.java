@@ -6,6 +6,7 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,8 @@ import picocli.CommandLine.Parameters;
 /** {@code braid query}. */
 @Command(name = "query", description = "Creates, replaces, drops, lists and explains the queries of a running cluster.")
 public final class QueryCommand extends CommandGroup {
+    private static final Pattern CHANGE = Pattern.compile("(?i)\\b(INSERT\\s+INTO|DELETE\\s+FROM)\\b");
+
     @Command(
             aliases = "replace",
             description = "Applies a SQL script. CREATE OR REPLACE replaces a query with no gap in its windows.")
@@ -39,18 +42,21 @@ public final class QueryCommand extends CommandGroup {
                     boolean force)
             throws IOException {
         String path = (streams ? "sql" : "queries") + "?force=" + force + (from == null ? "" : "&from=" + from);
-        cluster.show(cluster.send("POST", path, Screen.read(file)), answer -> {
-            if (!answer.path("definitions").isEmpty())
-                Screen.print("Declared " + Screen.join(answer.path("definitions")) + ".");
-            if (answer.has("dropped")) Screen.print("Dropped " + Screen.join(answer.path("dropped")) + ".");
-            for (JsonNode change : answer.path("changes"))
-                Screen.print(change.path("table").asText() + ": " + change.path("inserted") + " inserted and "
-                        + change.path("deleted") + " deleted, from window " + change.path("from_window") + ".");
-            for (JsonNode query : answer.path("queries"))
-                Screen.print(query.path("name").asText() + " runs from window " + query.path("first_window") + " ("
-                        + start(query) + ").");
-            if (from != null) Screen.print("`braid status` shows how far each query has caught up.");
-        });
+        String script = Screen.read(file);
+        boolean changesRows = CHANGE.matcher(script).find();
+        cluster.show(
+                changesRows ? cluster.changeRows("POST", path, script) : cluster.send("POST", path, script), answer -> {
+                    if (!answer.path("definitions").isEmpty())
+                        Screen.print("Declared " + Screen.join(answer.path("definitions")) + ".");
+                    if (answer.has("dropped")) Screen.print("Dropped " + Screen.join(answer.path("dropped")) + ".");
+                    for (JsonNode change : answer.path("changes"))
+                        Screen.print(change.path("table").asText() + ": " + change.path("inserted") + " inserted and "
+                                + change.path("deleted") + " deleted, from window " + change.path("from_window") + ".");
+                    for (JsonNode query : answer.path("queries"))
+                        Screen.print(query.path("name").asText() + " runs from window " + query.path("first_window")
+                                + " (" + start(query) + ").");
+                    if (from != null) Screen.print("`braid status` shows how far each query has caught up.");
+                });
         return 0;
     }
 

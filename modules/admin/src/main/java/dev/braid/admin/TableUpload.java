@@ -20,7 +20,7 @@ final class TableUpload {
             int end = endOfRequest(objects, from);
             String body = "[" + String.join(",", objects.subList(from, end)) + "]";
             try {
-                JsonNode answer = cluster.send(replace && from == 0 ? "PUT" : "POST", path, body);
+                JsonNode answer = cluster.changeRows(replace && from == 0 ? "PUT" : "POST", path, body);
                 if (end == objects.size()) return answer;
             } catch (MalformedException | IOException e) {
                 if (from == 0) throw e;

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The requests into which a backup and a restore are divided, as one mock node sees them. */
 class BackupsTest {
     private static final String NO_ROOM = "{'error': 'no room'}";
+    private static final String STALE = "{'error': 'stale'}";
 
     @TempDir
     Path directory;
@@ -32,15 +33,19 @@ class BackupsTest {
     private final Queue<String> answers = new ConcurrentLinkedQueue<>();
     private HttpServer node;
     private Backups backups;
+    private int version;
 
     @BeforeEach
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         node.createContext("/", exchange -> {
             exchange.getRequestBody().readAllBytes();
-            requests.add(exchange.getRequestURI().toString());
-            exchange.sendResponseHeaders(answers.element().equals(NO_ROOM) ? 429 : 200, 0);
-            exchange.getResponseBody().write(answers.remove().replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+            String address = exchange.getRequestURI().toString();
+            boolean asksVersion = address.endsWith("table-version");
+            if (!asksVersion) requests.add(address);
+            String answer = asksVersion ? "{'version': '" + ++version + "'}" : answers.remove();
+            exchange.sendResponseHeaders(answer.equals(NO_ROOM) ? 429 : answer.equals(STALE) ? 412 : 200, 0);
+            exchange.getResponseBody().write(answer.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });
         node.start();
@@ -90,24 +95,33 @@ class BackupsTest {
     }
 
     @Test
-    void aPartThatFindsNoRoomIsSentAgain() throws IOException {
-        answers.addAll(List.of("{'table_ids': {'a': 'a-1'}}", NO_ROOM, "{'inserted': 1}"));
+    void aPartThatFindsNoRoomOrIsStaleIsSentAgainAndQueriesComeLast() throws IOException {
+        answers.addAll(List.of("{'table_ids': {'a': 'a-1'}}", NO_ROOM, STALE, "{'inserted': 1}", "{}"));
 
         JsonNode answer = backups.restore("{\"tables\": [{\"table\": \"a\", \"rows\": [{}]}]}");
 
         assertThat(answer.findValue("inserted").asInt()).isOne();
+        assertThat(requests)
+                .containsExactly(
+                        "/v1/catalog/restore?without_queries=true",
+                        "/v1/catalog/restore/a-1?continues=false&version=1",
+                        "/v1/catalog/restore/a-1?continues=false&version=1",
+                        "/v1/catalog/restore/a-1?continues=false&version=2",
+                        "/v1/catalog/restore");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aLargeTableIsFilledOnIfItHasAllOfTheFirstPart(int leftOut) throws IOException {
         String row = "{\"note\": \"" + "x".repeat(9 << 20) + "\"}";
-        answers.addAll(List.of("{'table_ids': {'a': 'a-1'}}", "{'inserted': 0, 'left_out': " + leftOut + "}", "{}"));
+        answers.addAll(
+                List.of("{'table_ids': {'a': 'a-1'}}", "{'inserted': 0, 'left_out': " + leftOut + "}", "{}", "{}"));
         JsonNode answer = backups.restore("{\"tables\": [{\"table\": \"a\", \"rows\": [" + row + ", " + row + "]}]}");
         assertThat(requests)
                 .endsWith(
-                        "/v1/catalog/restore/a-1?continues=false",
-                        "/v1/catalog/restore/a-1?continues=" + (leftOut == 0));
+                        "/v1/catalog/restore/a-1?continues=false&version=1",
+                        "/v1/catalog/restore/a-1?continues=" + (leftOut == 0) + "&version=2",
+                        "/v1/catalog/restore");
         assertThat(answer.path("problems")).hasSize(leftOut);
     }
 }

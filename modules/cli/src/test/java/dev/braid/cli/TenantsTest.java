@@ -21,8 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -40,7 +38,7 @@ class TenantsTest {
     private static final String SCRIPT = """
             CREATE TABLE rules (customer VARCHAR, name VARCHAR, most BIGINT, PRIMARY KEY (customer, name))
               WITH (tenant_column = 'customer');
-            CREATE TABLE owners (prefix CIDR PRIMARY KEY, customer VARCHAR) WITH (tenant_column = 'customer');
+            CREATE TABLE owners (prefix CIDR PRIMARY KEY, customer VARCHAR) WITH (tenant_column = 'customer', tenant_access = 'read');
             CREATE TABLE plans (customer VARCHAR PRIMARY KEY) WITH (tenant_column = 'customer', tenant_access = 'read');
             CREATE TABLE prices (item VARCHAR PRIMARY KEY);
             CREATE TABLE fixed (word VARCHAR) AS VALUES ('secret');
@@ -218,6 +216,7 @@ class TenantsTest {
                         "POST queries",
                         "POST sql",
                         "POST select",
+                        "GET table-version",
                         "GET tables",
                         "GET tables/rules",
                         "GET tables/rules/rows",
@@ -274,28 +273,6 @@ class TenantsTest {
         assertThat(expect(200, admin, "GET tables/rules/rows", "").path("rows")).hasSize(3);
         assertThat(Files.readString(directory.resolve("ams-0.log")))
                 .containsPattern("by c8 \\(analyst of the tenant c8, id \\w+\\): POST /v1/sql DELETE FROM rules WHERE");
-    }
-
-    @Test
-    void ofTwoTenantsThatTakeAKeyAtOnceAtMostOneIsToldSoAndHasIt() throws Exception {
-        List<String> tokens = List.of(cluster.tenantToken("analyst", "t0"), cluster.tenantToken("analyst", "t1"));
-        var told = new ArrayList<String>();
-        for (int key = 0; key < 5; key++) {
-            String row = "{\"prefix\":\"20." + key + ".0.0/16\",\"customer\":\"t#\"}";
-            IntFunction<String> rowOf = tenant -> row.replace("#", Integer.toString(tenant));
-            IntFunction<CompletableFuture<HttpResponse<String>>> insert = tenant -> http.sendAsync(
-                    request(
-                            tokens.get(tenant),
-                            "POST " + cluster.url(tenant) + "v1/tables/owners/rows",
-                            "[" + rowOf.apply(tenant) + "]"),
-                    HttpResponse.BodyHandlers.ofString());
-            var replies = List.of(insert.apply(0), insert.apply(1));
-            for (int tenant = 0; tenant < 2; tenant++)
-                if (replies.get(tenant).join().statusCode() == 200) told.add(rowOf.apply(tenant));
-            if (told.size() == key && insert.apply(0).join().statusCode() == 200) told.add(rowOf.apply(0));
-            assertThat(told).hasSize(key + 1);
-        }
-        assertThat(expect(200, admin, "GET tables/owners/rows", "").toString()).contains(told);
     }
 
     @Test

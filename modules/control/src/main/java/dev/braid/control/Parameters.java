@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A request's parameters are obeyed or refused. One that was passed over, such as a dry run's, could cost its sender data. */
 public final class Parameters {
     private static final Set<String> FLAGS =
-            Set.of("continues", "dry_run", "force", "rows", "sealed", "arrivals", "progress");
+            Set.of("continues", "dry_run", "force", "without_queries", "rows", "sealed", "arrivals", "progress");
 
     private Parameters() {}
 

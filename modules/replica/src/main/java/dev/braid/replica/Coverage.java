@@ -16,13 +16,14 @@ import java.util.TreeMap;
 public record Coverage(SortedMap<String, Integer> missingSources) {
     public static final Coverage COMPLETE = new Coverage(Collections.emptySortedMap());
 
-    /** Each adds 15 bytes to its window's frames. */
+    /** Each adds 15 bytes to its window's frames, so a number stands for more, unless another trio may count the same ones. */
     private static final int MOST_NAMED = 1000;
 
-    public static Coverage of(String site, String trio, String stream, SealedLog.SealedWindow window) {
+    public static Coverage of(
+            String site, String trio, String stream, SealedLog.SealedWindow window, boolean isOnlyTrio) {
         if (window.missingSources() == 0) return COMPLETE;
         var missing = new TreeMap<String, Integer>();
-        List<String> names = window.missingSources() > MOST_NAMED
+        List<String> names = isOnlyTrio && window.missingSources() > MOST_NAMED
                 ? List.of()
                 : window.absences().sources();
         if (names.size() != window.missingSources()) missing.put(trio + "/" + stream, window.missingSources());

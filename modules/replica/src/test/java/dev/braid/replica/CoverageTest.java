@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.ingest.Absences;
 import dev.braid.ingest.SealedLog;
-import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,9 +19,6 @@ class CoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "So many names would swell the window's frames, so only their number travels",
-            with = "1002")
     void aSourceCountsOnceAmongAnyNumberOfOthers() {
         assertThat(missing("ams", "ams", "s", 1)
                         .merge(missing("ams", "ams+2", "s", 1001))
@@ -38,6 +34,7 @@ class CoverageTest {
                 site,
                 trio,
                 stream,
-                new SealedLog.SealedWindow(0, List.of(), List.of(), sources, new Absences(gaps, List.of())));
+                new SealedLog.SealedWindow(0, List.of(), List.of(), sources, new Absences(gaps, List.of())),
+                false);
     }
 }

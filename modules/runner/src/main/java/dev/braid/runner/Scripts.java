@@ -75,7 +75,7 @@ record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries, Map<
             case Planner.DeclaredStream stream ->
                 streams.put(stream.name(), stream.stream().schema());
             case Planner.DeclaredTable table ->
-                tables.computeIfAbsent(table.name(), _ -> new TableEdit(table.table(), 0, 0, 0, Long.MAX_VALUE));
+                tables.computeIfAbsent(table.name(), _ -> new TableEdit(table.table(), 0, Long.MAX_VALUE));
             case Planner.DeclaredName _ -> {}
         }
         earlier.add(declaration.sql());

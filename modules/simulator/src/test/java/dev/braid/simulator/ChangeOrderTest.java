@@ -122,6 +122,54 @@ class ChangeOrderTest extends TableScenario {
             }
     }
 
+    /** A proxy holds the first request, and delivers it once its client has given it up and made another change. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO owners VALUES (1, 11) | INSERT INTO owners VALUES (1, 12) | 1=12
+            INSERT INTO owners VALUES (2, 11) | DELETE FROM owners WHERE k = 2    | 1=10
+            INSERT INTO owners VALUES (2, 11) | DELETE FROM owners WHERE v = 11   | 1=10
+            DELETE FROM owners WHERE k = 1    | INSERT INTO owners VALUES (1, 12) | 1=12
+            DELETE FROM owners WHERE v > 0    | INSERT INTO owners VALUES (2, 12) | 1=10 2=12
+            """)
+    void aChangeWithAVersionUndoesNoLaterOneHoweverItWasHeld(String held, String later, String rows) {
+        String line = "POST sql?version=" + version();
+        sql(later);
+        for (int seconds : List.of(0, 5, 130)) {
+            assertThat(rowsAfter(seconds)).isEqualTo(rows);
+            assertThat(Requests.send(cluster, troubled, line, held).status()).isEqualTo(412);
+        }
+        Requests.ok(cluster, troubled, "POST sql?version=" + version(), held);
+    }
+
+    @Test
+    void aVersionOutlastsItsWriterAndOtherRowsChanges() {
+        String line = "POST sql?version=" + version();
+        sql("INSERT INTO owners VALUES (2, 20)");
+        cluster.machine(cluster.topology.tableTrio().members().stream()
+                        .filter(member -> !member.equals(sound))
+                        .findFirst()
+                        .orElseThrow())
+                .kill();
+        sql("INSERT INTO owners VALUES (3, 30)");
+        Requests.ok(cluster, sound, line, "INSERT INTO owners VALUES (1, 11)");
+        assertThat(Requests.send(cluster, sound, line, "DELETE FROM owners WHERE k = 3")
+                        .status())
+                .isEqualTo(412);
+        assertThat(Requests.send(cluster, sound, "POST sql?version=" + Long.MAX_VALUE / 2, "DELETE FROM owners")
+                        .status())
+                .isEqualTo(412);
+        assertThat(Requests.send(cluster, sound, "POST sql?version=-1", "DELETE FROM owners")
+                        .status())
+                .isEqualTo(400);
+        assertThat(rowsAfter(0)).isEqualTo("1=11 2=20 3=30");
+    }
+
+    private String version() {
+        return Requests.ok(cluster, sound, "GET table-version", "")
+                .get("version")
+                .asText();
+    }
+
     @Test
     void aDropThatLayAtAPausedNodeIsRefused() {
         cluster.machine(troubled).pause();

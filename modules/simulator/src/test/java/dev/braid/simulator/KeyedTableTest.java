@@ -3,6 +3,7 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
@@ -242,7 +243,7 @@ class KeyedTableTest extends TableScenario {
         small.start();
         world.runFor(Duration.ofSeconds(10));
 
-        assertThat(Requests.send(cluster, new NodeId("s1-3"), "POST sql", "DELETE FROM owners")
+        assertThat(Requests.send(cluster, new NodeId("s1-3"), "GET tables/owners/rows", "")
                         .status())
                 .isEqualTo(422);
         assertThat(ok("s0-1", "POST sql", "DELETE FROM owners")
@@ -343,34 +344,36 @@ class KeyedTableTest extends TableScenario {
         assertThat(rowsOf("owners")).contains("{\"k\":1,\"v\":-9,\"c\":\"other\"}");
     }
 
-    /** In one order the admin replaces the tenant's row, and in the other the tenant is refused. */
+    /** Otherwise a refusal would tell it that another tenant has the key. Only a backup or an earlier release brings such a table. */
     @Test
-    void anAdminsRowStaysHoweverATenantRacesForItsKey() {
-        startScript(
-                "CREATE TABLE owners (k BIGINT, v BIGINT, c VARCHAR, PRIMARY KEY (k)) WITH (tenant_column = 'c');"
-                        + ALL_ROWS,
-                PLANNER);
-        var c7 = new Caller("c7", false, new Caller.Tenant("c7", 100, _ -> {}));
-        var tenants = new ArrayList<Integer>();
-        var admins = new ArrayList<Integer>();
-        for (int key = 0; key < 40; key++) {
-            sendAfter(key * 40L, "s1-2", c7, "INSERT INTO owners VALUES (" + key + ", 0, 'c7')", tenants);
-            sendAfter(800, "s2-3", Caller.NODE, "INSERT INTO owners VALUES (" + key + ", 0, 'c9')", admins);
-            world.runFor(Duration.ofSeconds(4));
-        }
-        assertThat(rowsOf("owners")).doesNotContain("c7");
-        assertThat(admins).hasSize(40).containsOnly(200);
-        assertThat(tenants).containsOnly(200, 403);
+    void aTenantChangesOnlyTablesWhoseKeyHasItsColumn() {
+        start(TABLE);
+        String table = "CREATE TABLE owners (k BIGINT, c VARCHAR, PRIMARY KEY (k)) WITH (tenant_column = 'c')";
+        assertThat(send("POST sql", table)).isEqualTo(400);
+        var backup = (ObjectNode) ok("s0-1", "GET catalog", "");
+        backup.withArray("definitions").add(table);
+        assertThat(ok("s0-1", "POST catalog/restore", backup.toString()).get("problems"))
+                .isEmpty();
+        change("s0-1", "INSERT INTO owners VALUES (1, 'c7'), (2, 'c9')");
+
+        var answers = new ArrayList<Control.Response>();
+        for (String sql : List.of("INSERT INTO owners VALUES (2, 'c7')", "INSERT INTO owners VALUES (3, 'c7')"))
+            answers.add(asTenant("POST", "sql", sql));
+        assertThat(answers).extracting(Control.Response::status).containsOnly(403);
+        assertThat(answers.getFirst().json()).isEqualTo(answers.getLast().json());
+        assertThat(Requests.json(asTenant("GET", "tables/owners/rows", "")).get("rows"))
+                .hasToString("[{\"k\":1,\"c\":\"c7\"}]");
     }
 
-    private void sendAfter(long millis, String node, Caller caller, String sql, List<Integer> statuses) {
+    private Control.Response asTenant(String method, String path, String body) {
+        var c7 = new Caller("c7", false, new Caller.Tenant("c7", 100, _ -> {}));
         var request = new Control.Request(
-                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
-        SimulatedCluster.Running running = cluster.running(new NodeId(node));
-        running.loop()
-                .schedule(
-                        millis * 1_000_000,
-                        () -> running.member().control().handle(request, response -> statuses.add(response.status())));
+                method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8), c7, () -> true);
+        var answers = new ArrayList<Control.Response>();
+        SimulatedCluster.Running running = cluster.running(new NodeId("s0-1"));
+        running.loop().schedule(0, () -> running.member().control().handle(request, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
+        return answers.getFirst();
     }
 
     private void writeThroughAStorm(long seed, Duration patience) {

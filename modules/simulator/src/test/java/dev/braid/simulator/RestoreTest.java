@@ -7,11 +7,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.simulator.client.Console;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore undoes no later change, goes on when it is run again, and names all that it leaves out. */
 class RestoreTest extends TableScenario {
@@ -43,6 +46,34 @@ class RestoreTest extends TableScenario {
         assertThat(stream().graceMillis()).isEqualTo(2000);
         assertThat(stream().schema().describe()).endsWith("Odd name DECIMAL(18, 2)");
         assertThat(restore(backup).get("result").asText()).startsWith("Restored no SQL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " WITH (allowed_lateness = '5 s')"})
+    void aRestoredQuerysFirstWindowSeesTheRestoredRows(String options) {
+        startScript(QUERY, PLANNER);
+        feed("s0");
+        ObjectNode backup = backup();
+        backup.withArray("definitions").add("CREATE TABLE known (k BIGINT PRIMARY KEY)");
+        backup.withArray("tables")
+                .addObject()
+                .put("table", "known")
+                .withArray("rows")
+                .addObject()
+                .put("k", 1);
+        backup.withArray("queries")
+                .addObject()
+                .put("name", "unknown")
+                .put(
+                        "sql",
+                        "CREATE QUERY unknown" + options + " AS SELECT COUNT(*) AS n FROM measurements m"
+                                + " WHERE NOT EXISTS (SELECT 1 FROM known WHERE k = COALESCE(m.rtt_us, 0) * 0 + 1)");
+        JsonNode answer = restore(backup);
+        assertThat(answer.get("problems")).isEmpty();
+        assertThat(answer.get("result").asText()).startsWith("Restored known, unknown");
+        new Console(cluster, site("s0"), 0, "unknown", newest("unknown").firstWindow(), deliveries);
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(deliveries.of("unknown").values()).hasSizeGreaterThan(10).allMatch(window -> numberIn(window) == 0);
     }
 
     @Test

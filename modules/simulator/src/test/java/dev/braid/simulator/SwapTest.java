@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A swap undoes no change that its sender hasn't seen, however close the two come. A value of 0 stands for no row. */
 class SwapTest extends TableScenario {
@@ -139,16 +138,15 @@ class SwapTest extends TableScenario {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"c, k", "k"})
-    void aTenantCanNeitherChangeNorGuessAnothersRow(String primaryKey) {
-        startWith(primaryKey, OF_TENANTS);
+    @Test
+    void aTenantCanNeitherChangeNorGuessAnothersRow() {
+        startWith("c, k", OF_TENANTS);
         assertThat(List.of(statusOf(swap(0, 5)), statusOf(swap(5, 1)))).containsOnly(200);
         caller = new Caller("c8", false, new Caller.Tenant("c8", 1000, _ -> {}));
         assertThat(List.of(statusOf(swap(1, 2)), statusOf(swap(9, 2)), statusOf(swap(1, 0))))
                 .containsOnly(403);
         assertThat(statusOf(post("tables/rules/swap", "[null, " + row(2).replace("c7", "c8") + "]")))
-                .isEqualTo(primaryKey.equals("k") ? 403 : 200);
+                .isEqualTo(200);
         assertThat(value()).isEqualTo(1);
     }
 

@@ -48,7 +48,8 @@ class TenantNeighboursTest extends TableScenario {
 
         for (NodeId member : members) {
             world.after(Duration.ofMillis(700), cluster.machine(member)::kill);
-            for (int turn = 0; turn < 2; turn++)
+            long killedMillis = world.millis() + 700;
+            for (int turn = 0; turn < 2 || world.millis() <= killedMillis; turn++)
                 assertThat(ask("big", "DELETE FROM rules WHERE name = ''")).isEqualTo(200);
             cluster.machine(member).start();
             world.runFor(Duration.ofSeconds(15));
@@ -81,9 +82,6 @@ class TenantNeighboursTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "The fetch overloads so narrow a link, which then drops small messages too",
-            with = "the insertion before the script|the script of turn")
     void norAScriptThatAsksThePlacer() {
         startWithRulesBehindANarrowLink(30);
 

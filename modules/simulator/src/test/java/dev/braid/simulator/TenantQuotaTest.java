@@ -13,8 +13,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tenant's rows are work for a query that all share, so its quota holds over all nodes together. */
 class TenantQuotaTest extends TableScenario {
@@ -23,10 +21,9 @@ class TenantQuotaTest extends TableScenario {
     private final List<Integer> statuses = new ArrayList<>();
     private int keys;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"c, k", "k"})
-    void requestsAtDifferentNodesDoNotUseTheSameRoom(String key) {
-        startWith(key);
+    @Test
+    void requestsAtDifferentNodesDoNotUseTheSameRoom() {
+        start();
         for (int apartMillis : List.of(0, 60, 400)) {
             send(0, tenant("c7"), "DELETE FROM rules;" + insert("c7", 700));
             assertThat(keysAfter(15)).isEqualTo(700);
@@ -34,14 +31,14 @@ class TenantQuotaTest extends TableScenario {
                 send(node, tenant("c7"), insert("c7", 100));
                 world.runFor(Duration.ofMillis(apartMillis));
             }
-            assertThat(keysAfter(15)).isBetween(apartMillis < 400 ? 700L : QUOTA, (long) QUOTA);
+            assertThat(keysAfter(15)).isEqualTo(QUOTA);
         }
         assertThat(statuses).hasSize(3 * (1 + NODES)).isSubsetOf(200, 422, 429);
     }
 
     @Test
     void aTenantReplacesAllItsRowsOnceInTenSecondsWhicheverNodesItAsks() {
-        startWith("c, k");
+        start();
         for (int turn = 0; turn < 5; turn++) {
             send(2 * turn, tenant("c7"), "DELETE FROM rules;" + insert("c7", QUOTA));
             world.runFor(Duration.ofMillis(turn == 3 ? 5000 : 2500));
@@ -57,27 +54,27 @@ class TenantQuotaTest extends TableScenario {
 
     @Test
     void smallInsertionsAddUp() {
-        startWith("c, k");
+        start();
         for (int turn = 0; turn < 400; turn++) {
             send(turn % NODES, tenant("c7"), "DELETE FROM rules;" + insert("c7", 10));
             world.runFor(Duration.ofMillis(20));
         }
         world.runFor(Duration.ofSeconds(5));
-        assertThat(statuses).contains(429).filteredOn(status -> status == 200).hasSizeBetween(50, 150 + NODES);
+        assertThat(statuses).contains(429).filteredOn(status -> status == 200).hasSizeBetween(50, 150);
     }
 
     @Test
     void anAdminsLoadUsesUpNothing() {
-        startWith("c, k");
+        start();
         send(0, Caller.NODE, insert("c7", 2 * QUOTA));
         world.runFor(Duration.ofSeconds(2));
         send(4, tenant("c7"), "DELETE FROM rules;" + insert("c7", 2 * QUOTA - 1));
         assertThat(keysAfter(6)).isEqualTo(2 * QUOTA - 1);
     }
 
-    private void startWith(String key) {
+    private void start() {
         startScript(
-                "CREATE TABLE rules (c VARCHAR, k BIGINT, PRIMARY KEY (" + key + ")) WITH (tenant_column = 'c');"
+                "CREATE TABLE rules (c VARCHAR, k BIGINT, PRIMARY KEY (c, k)) WITH (tenant_column = 'c');"
                         + query("n", "rules"),
                 PLANNER);
     }

@@ -21,9 +21,6 @@ final class Delivery {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
-    /** Half a minute. A restore fails if it meets windows that were delivered again, but they expire if none comes. */
-    private static final int LOOKS_FOR_A_RESTORE = 15;
-
     private final Nodes nodes;
     private final String query;
     private final Destination.Opener opener;
@@ -34,11 +31,6 @@ final class Delivery {
 
     private long newestDelivered = Long.MIN_VALUE;
     private boolean hasGoneBack;
-    private int emptyLooks;
-
-    /** Where to go on while the destination stays empty, since its deleted rows have expired. */
-    private OptionalLong afterPurge = OptionalLong.empty();
-
     private boolean wasRefusedByNodes;
 
     /** No window before {@code from} is delivered. It may be {@link WindowReader#NEWEST}. */
@@ -97,7 +89,8 @@ final class Delivery {
             try (Destination destination = opener.open()) {
                 copyTo(destination);
             } catch (RefusedException e) {
-                String cause = e.getMessage() + (e.status() == 410 ? ". To go on after a gap, give --from" : "");
+                String cause = e.getMessage()
+                        + (e.status() == 410 ? ". If the query is stopped, mend it. To leave a gap, give --from" : "");
                 wasRefusedByNodes = !(e.status() == 410 && hasGoneBack);
                 if (wasRefusedByNodes) throw new MalformedException(cause);
                 LOG.warn("Waiting for a restore of the windows of {} that the destination has lost: {}", query, cause);
@@ -111,13 +104,6 @@ final class Delivery {
     private void copyTo(Destination destination) throws IOException, InterruptedException {
         if (earliest != WindowReader.NEWEST) destination.skipBefore(earliest);
         OptionalLong last = destination.resume();
-        if (destination.purgedUntil().isEmpty()) afterPurge = OptionalLong.empty();
-        if (afterPurge.isPresent()) {
-            destination.skipBefore(afterPurge.getAsLong());
-            last = destination.resume();
-        }
-        if (destination.isEmptied() && ++emptyLooks <= LOOKS_FOR_A_RESTORE)
-            throw new IOException("the destination has been emptied, so a restore may be about to begin");
         long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : first;
         hasGoneBack = from != WindowReader.NEWEST && from <= newestDelivered;
         LOG.info("Delivering {} from {}", query, from == WindowReader.NEWEST ? "its newest window" : from);
@@ -130,12 +116,7 @@ final class Delivery {
                 destination.write(window);
                 newestDelivered = window.window();
                 hasGoneBack = false;
-                emptyLooks = 0;
             }
-        } catch (RefusedException e) {
-            if (e.status() != 410 || destination.purgedUntil().isEmpty()) throw e;
-            afterPurge = OptionalLong.of(destination.purgedUntil().getAsLong() + 1);
-            throw new IOException("the rows that were deleted are no longer kept, and stay missing", e);
         }
     }
 

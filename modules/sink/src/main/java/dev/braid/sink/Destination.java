@@ -14,18 +14,8 @@ interface Destination extends AutoCloseable {
         Destination open() throws IOException;
     }
 
-    /** Comes before {@link #resume}, to say that no earlier window is wanted. */
+    /** Comes before {@link #resume}, if the user has said that no earlier window is wanted. */
     default void skipBefore(long window) {}
-
-    /** Whether {@link #resume} has found everything gone that was delivered, as just before a restore of the data alone. */
-    default boolean isEmptied() {
-        return false;
-    }
-
-    /** The last delivered window, if the rows of all have since been deleted. Those may stay missing. */
-    default OptionalLong purgedUntil() {
-        return OptionalLong.empty();
-    }
 
     /** Prepares the destination, and returns the query's last window there, if it has any. */
     OptionalLong resume() throws IOException;

@@ -57,6 +57,7 @@ final class KafkaTopic implements Destination {
     static final class Tenure {
         private long startedMillis;
         private boolean begun;
+        private boolean hasDelivered;
         private boolean wasFenced;
 
         Tenure() {
@@ -133,6 +134,7 @@ final class KafkaTopic implements Destination {
             producer.commitTransaction();
             // The commit's marker takes an offset too.
             leastOffset = offset + 2;
+            tenure.hasDelivered = true;
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         } catch (InterruptedException e) {
@@ -230,7 +232,8 @@ final class KafkaTopic implements Destination {
         Optional<ConsumerRecord<String, String>> last = lastRecord("read_committed");
         if (last.isPresent()) return windowOf(String.valueOf(last.get().key()));
         try (var all = consumer("read_uncommitted")) {
-            if (!mayHaveExpired && all.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > 0)
+            if ((!mayHaveExpired || tenure.hasDelivered)
+                    && all.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > 0)
                 throw new MalformedException(
                         "the records of " + partition.topic() + " have expired, so say where to go on with --from");
         }

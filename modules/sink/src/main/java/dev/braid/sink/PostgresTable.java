@@ -43,11 +43,8 @@ final class PostgresTable implements Destination {
 
     private static final String HAS_TYPED_ROWS = "json_typeof(rows) = 'null'";
 
-    /** A query may have had no rows for years, whose windows would take too long to search. */
+    /** For one statement, since a query may have had no rows for years. */
     private static final long SEARCHED_WINDOWS = 86_400;
-
-    /** A query's table that is empty may just have had its old rows deleted, unless it has had some within these. */
-    private static final long RECENT_WINDOWS = 3600;
 
     private static final String KEY_TAKEN = "23505";
     private static final String NOT_IN_ENCODING = "22P05";
@@ -103,6 +100,7 @@ final class PostgresTable implements Destination {
             last = session.number(
                     "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1", List.of(query));
             firstBare = OptionalLong.empty();
+            if (last.isEmpty() && failures.hasDelivered()) throw emptied(table);
             if (typed == null) return last;
             prepare(typed.table, TypedRows.OWN_COLUMNS);
             typed.resume();
@@ -111,6 +109,8 @@ final class PostgresTable implements Destination {
             if (mayReadTyped) demandNoFilling(typed.table);
             lastTyped = mayReadTyped ? typed.newestWindow() : OptionalLong.empty();
             if (mayReadTyped && last.isPresent()) firstBare = findFirstBare(last.getAsLong());
+            boolean mayRefill = earliest != Long.MIN_VALUE && !failures.hasDelivered();
+            if (firstBare.isPresent() && lastTyped.isEmpty() && !mayRefill) throw emptied(typed.table);
             return firstBare.isPresent() ? OptionalLong.of(firstBare.getAsLong() - 1) : last;
         } catch (SQLException e) {
             throw failures.of(e);
@@ -119,13 +119,17 @@ final class PostgresTable implements Destination {
 
     /** The first window whose rows the query's table has lost. */
     private OptionalLong findFirstBare(long newest) throws SQLException, IOException {
-        String search = "SELECT window_number FROM " + table + " WHERE query = ? AND window_number BETWEEN ? AND ? AND "
-                + HAS_TYPED_ROWS + " ORDER BY 1 LIMIT 1";
-        long from = Math.max(earliest, lastTyped.orElse(Long.MIN_VALUE) + 1);
-        long recent = newest - (lastTyped.isPresent() ? SEARCHED_WINDOWS : RECENT_WINDOWS);
-        if (session.number(search, List.of(query, Math.max(from, recent), newest))
-                .isEmpty()) return OptionalLong.empty();
-        return session.number(search, List.of(query, from, newest));
+        String search = "SELECT window_number FROM " + table
+                + " WHERE query = ? AND window_number BETWEEN ? AND ? AND %s ORDER BY 1 LIMIT 1";
+        long wanted = Math.max(earliest, lastTyped.orElse(Long.MIN_VALUE) + 1);
+        long from = session.number(search.formatted("true"), List.of(query, wanted, newest))
+                .orElse(Long.MAX_VALUE);
+        for (; from <= newest; from += SEARCHED_WINDOWS) {
+            OptionalLong bare =
+                    session.number(search.formatted(HAS_TYPED_ROWS), List.of(query, from, from + SEARCHED_WINDOWS - 1));
+            if (bare.isPresent()) return bare;
+        }
+        return OptionalLong.empty();
     }
 
     @Override
@@ -133,14 +137,10 @@ final class PostgresTable implements Destination {
         earliest = window;
     }
 
-    @Override
-    public boolean isEmptied() {
-        return failures.hasDelivered() && (last.isEmpty() || purgedUntil().isPresent());
-    }
-
-    @Override
-    public OptionalLong purgedUntil() {
-        return firstBare.isPresent() && lastTyped.isEmpty() ? last : OptionalLong.empty();
+    /** Only the user knows whether a restore will come, which would fail on rows that were delivered again. */
+    private IOException emptied(String name) {
+        return new IOException("PostgreSQL: " + name + " has lost all its rows of " + query
+                + "; restore them, or start the sink again with --from and the first window that it should deliver");
     }
 
     /** A restore fails on a table that has been made and filled meanwhile. */

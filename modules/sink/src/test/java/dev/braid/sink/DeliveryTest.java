@@ -22,8 +22,6 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class DeliveryTest {
-    private static final long EMPTIED = 0;
-
     @Test
     void aDestinationThatComesBackWithLessGetsTheRestAgain() throws Exception {
         assertThat(firstWrites(OptionalLong.of(1010), OptionalLong.of(1003))).containsExactly(1011L, 1004L);
@@ -32,12 +30,6 @@ class DeliveryTest {
     @Test
     void theFirstWindowIsNotSkippedIfItsWriteFails() throws Exception {
         assertThat(firstWrites(OptionalLong.empty(), OptionalLong.empty())).containsExactly(1019L, 1019L);
-    }
-
-    @Test
-    void anEmptiedDestinationIsLeftToItsRestore() throws Exception {
-        assertThat(firstWrites(OptionalLong.of(1010), OptionalLong.of(EMPTIED), OptionalLong.of(1003)))
-                .containsExactly(1011L, 1004L);
     }
 
     @Test
@@ -55,46 +47,6 @@ class DeliveryTest {
                         if (window > 1011) throw new IOException("being restored");
                     });
             assertThatThrownBy(delivery(node, destination)::run).hasMessage("went on at 1012");
-        }
-    }
-
-    @Test
-    void butNotRowsThatWereAllDeleted() throws Exception {
-        try (var node = new ScriptedNode()) {
-            node.end = 1020;
-            var purged = new Destination() {
-                private long from = 5;
-                private long afterPurge;
-
-                @Override
-                public void skipBefore(long window) {
-                    from = window;
-                }
-
-                @Override
-                public OptionalLong resume() {
-                    node.dropped = from < ScriptedNode.FIRST;
-                    return OptionalLong.of(from - 1);
-                }
-
-                @Override
-                public OptionalLong purgedUntil() {
-                    return afterPurge == 0 ? OptionalLong.of(1010) : OptionalLong.empty();
-                }
-
-                @Override
-                public void write(WindowReader.Window window) throws IOException {
-                    if (afterPurge > 0)
-                        throw new MalformedException("went on at " + afterPurge + " and " + window.window());
-                    afterPurge = window.window();
-                    from = 1004;
-                    throw new IOException("restored");
-                }
-
-                @Override
-                public void close() {}
-            };
-            assertThatThrownBy(delivery(node, purged)::run).hasMessage("went on at 1011 and 1004");
         }
     }
 
@@ -191,11 +143,6 @@ class DeliveryTest {
                 public OptionalLong resume() {
                     last = toCome.remove();
                     return last;
-                }
-
-                @Override
-                public boolean isEmptied() {
-                    return last.equals(OptionalLong.of(EMPTIED));
                 }
 
                 @Override

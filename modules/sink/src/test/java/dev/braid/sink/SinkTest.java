@@ -176,9 +176,10 @@ class SinkTest {
             assertThat(table.resume()).hasValue(1);
 
             admin.execute("TRUNCATE restored");
-            assertThat(table.resume()).isEmpty();
+            assertThatThrownBy(table::resume).isInstanceOf(IOException.class).hasMessageContaining("--from");
             admin.execute("INSERT INTO restored TABLE dump");
             assertThatThrownBy(() -> table.write(window(5))).as("a gap").isInstanceOf(IOException.class);
+            assertThat(table.resume()).hasValue(1);
         }
         admin.execute("""
                 CREATE TABLE parted (LIKE braid_windows) PARTITION BY RANGE (window_number);
@@ -260,8 +261,10 @@ class SinkTest {
             assertThat(other.resume()).isEmpty();
 
             admin.execute("TRUNCATE aurora");
-            assertThat(one.resume()).isEmpty();
-            one.write(withCount(1, 7));
+            try (var restarted = typed(url, "aurora", "traffic")) {
+                assertThat(restarted.resume()).isEmpty();
+                restarted.write(withCount(1, 7));
+            }
             assertThat(one.resume()).as("its own rows are no conflict").hasValue(1);
 
             admin.execute("ALTER TABLE traffic DROP COLUMN n");
@@ -290,19 +293,28 @@ class SinkTest {
             assertThat(found.next() ? found.getString(1) : "").isEqualTo("1 3 5 6");
 
             table.write(window(5000));
+            table.write(window(500_000));
+            admin.execute("DELETE FROM apart WHERE n > 5");
+            assertThat(table.resume()).as("they are days old").hasValue(5);
+
             admin.execute("TRUNCATE apart");
-            assertThat(table.resume())
-                    .as("all its rows were old, and may be deleted")
-                    .hasValue(5000);
-            table.write(withCount(5001, 7));
+            assertThatThrownBy(table::resume).isInstanceOf(IOException.class).hasMessageContaining("--from");
+            try (var restarted = typed(url, "braid_windows", "apart")) {
+                assertThatThrownBy(restarted::resume)
+                        .isInstanceOf(IOException.class)
+                        .hasMessageContaining("--from");
+                restarted.skipBefore(4);
+                assertThat(restarted.resume()).hasValue(4);
+                restarted.write(windows.get(4));
+                assertThat(restarted.resume()).hasValue(5);
+                restarted.write(withCount(6, 6));
+            }
+            assertThat(table.resume()).hasValue(500_000);
             admin.execute("GRANT INSERT ON apart TO writer");
             try (var blind = typed(url.replace("=braid", "=writer"), "braid_windows", "apart")) {
                 blind.resume();
-                for (long window = 5002; window < 5004; window++) blind.write(withCount(window, 8));
+                for (long window = 500_001; window < 500_003; window++) blind.write(withCount(window, 8));
             }
-            admin.execute("TRUNCATE apart");
-            table.resume();
-            assertThat(table.purgedUntil()).hasValue(5003);
             admin.execute("DROP TABLE apart");
             assertThatThrownBy(table::resume).hasMessageContaining("restore it");
         }

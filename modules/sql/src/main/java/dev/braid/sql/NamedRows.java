@@ -44,7 +44,7 @@ final class NamedRows {
     boolean has(Rows key, Rows changes) {
         List<Integer> keyColumns = Lists.map(table.key(), column -> TableDefinition.FIRST_COLUMN + column);
         for (; followed < changes.size(); followed++)
-            if (!ChangeOrder.isTrace(changes, followed))
+            if (ChangeBatch.hasKey(changes, followed))
                 byKey.replace(
                         SameRows.digestOf(changes, followed, keyColumns),
                         changes.longs(TableDefinition.LIVE).get(followed) != 0);

@@ -3,7 +3,6 @@ package dev.braid.sql;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.TableDefinition;
-import dev.braid.wire.Windows;
 import java.util.List;
 
 /** Reads a table with a primary key, as it was at a window, by ranges of its keys' hash. One thread at a time, and not the loop. */
@@ -22,7 +21,7 @@ public record TableRanges(TableDefinition table, long window, List<byte[]> parts
     }
 
     public Rows rows(KeyRange range, long roomBytes) {
-        var edit = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
+        var edit = new TableEdit(table, window, roomBytes);
         var compactor = TableReader.compactorOf(table);
         List<byte[]> own = parts.stream()
                 .map(part -> compactor.divide(part, List.of(range)).getFirst())

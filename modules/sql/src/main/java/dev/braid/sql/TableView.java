@@ -8,6 +8,6 @@ import java.util.List;
 public sealed interface TableView permits TableEdit, TenantView {
     Rows rows();
 
-    /** Gives how many rows each change inserts or deletes. If it throws, none has been made. */
+    /** Gives how many rows each change inserts or deletes. It is for {@link TableEdit#make}, which undoes them if it throws. */
     List<Integer> applyAll(List<TableChange> changes);
 }

@@ -4,7 +4,6 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.plan.TableDefinition;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +32,7 @@ public final class TenantParts {
     /** From the parts of the table as it was at a window. Past {@code roomBytes} it omits tenants, and the wanted ones last. The first of those is never omitted. */
     public static Parts ofRows(
             TableDefinition table, long window, List<byte[]> parts, List<String> wanted, long roomBytes) {
-        var encoder = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
+        var encoder = new TableEdit(table, window, roomBytes);
         var reader = new TableReader(table, window, roomBytes);
         var frames = new HashMap<String, List<byte[]>>();
         var omitted = new HashSet<String>();
@@ -70,12 +69,12 @@ public final class TenantParts {
                 TableDefinition.FIRST_COLUMN + table.plan().tenantIndex().orElseThrow();
         var shares = new HashMap<String, List<Batch>>();
         for (Batch batch : saved) {
-            var changes = new Rows(table.changes());
-            batch.appendTo(changes);
+            ChangeBatch read = ChangeBatch.read(table, batch);
+            Rows changes = read.rows();
             Map<String, Rows> byTenant = byTenant(changes, tenantColumn, tenants::contains);
             IntStream.range(0, changes.size())
-                    .filter(row -> ChangeOrder.concernsAllTenants(changes, row))
-                    .findFirst()
+                    .filter(row -> !read.isTenants() && ChangeBatch.isTrace(changes, row))
+                    .max()
                     .ifPresent(trace ->
                             tenants.forEach(tenant -> byTenant.computeIfAbsent(tenant, _ -> new Rows(table.changes()))
                                     .addFrom(changes, trace)));

@@ -50,10 +50,11 @@ public final class TenantView implements TableView {
         }
     }
 
+    final String tenant;
+
     private final TableEdit edit;
     private final TableDefinition table;
     private final int tenantColumn;
-    private final String tenant;
     private final Amount quota;
 
     public TenantView(TableEdit edit, String tenant, int mostRows) {
@@ -69,44 +70,35 @@ public final class TenantView implements TableView {
         return edit.withoutOrder(ownRows());
     }
 
+    /** Only for a table that {@linkplain TableDefinition#whyTenantsCannotChange tenants may change}. */
     @Override
     public List<Integer> applyAll(List<TableChange> changes) {
-        if (table.tenantAccess() == TableDefinition.TenantAccess.READ)
-            throw new ForbiddenException("tenants may only read it");
-        return edit.wholeOrNothing(() -> {
-            Rows rowsBefore = ownRows();
-            Amount before = Amount.of(rowsBefore);
-            Amount insertedBefore = edit.inserted(tenant);
-            int firstChange = edit.changeCount();
-            int exposedBefore = exposedRows();
-            List<Integer> counts = Lists.map(changes, this::apply);
-            if (exposedRows() < exposedBefore) throw new ForbiddenException("a row's key is taken");
-            Amount inserted = edit.inserted(tenant);
-            if (inserted.equals(insertedBefore)) return counts;
-            // An admin may have given it more than its quota, and it can still replace those.
-            Amount room = quota.atLeast(before);
-            Rows rowsAfter = ownRows();
-            checkRoom(Amount.of(rowsAfter), before, room);
-            checkNewKeys(rowsBefore, rowsAfter, room);
-            checkPace(inserted, room.plus(CORRECTIONS));
-            boolean needsClaims = !table.hasTenantInKey() || !inserted.fitsIn(RecentWrites.UNCLAIMED);
-            if (needsClaims && !edit.claimKeys(firstChange))
-                throw new ForbiddenException("a row's key is being taken by another request; try again");
-            return counts;
-        });
+        Rows rowsBefore = ownRows();
+        Amount before = Amount.of(rowsBefore);
+        Amount insertedBefore = edit.inserted(tenant);
+        List<Integer> counts = Lists.map(changes, this::apply);
+        Amount inserted = edit.inserted(tenant);
+        if (inserted.equals(insertedBefore)) return counts;
+        // An admin may have given it more than its quota, and it can still replace those.
+        Amount room = quota.atLeast(before);
+        Rows rowsAfter = ownRows();
+        checkRoom(Amount.of(rowsAfter), room);
+        checkNewKeys(rowsBefore, rowsAfter, room);
+        checkPace(inserted, room.plus(CORRECTIONS));
+        return counts;
     }
 
     private int apply(TableChange change) {
         return switch (change) {
             case TableChange.Insert(Rows rows) when own(rows).size() == rows.size() -> edit.apply(change);
             case TableChange.Swap swap when own(swap.either()).size() > 0 -> edit.swap(swap, ownRows());
-            case TableChange.Insert _, TableChange.Swap _, TableChange.Fill _, TableChange.Compare _ ->
+            case TableChange.Insert _, TableChange.Swap _, TableChange.Fill _ ->
                 throw new ForbiddenException(
                         "this token may insert only rows whose " + table.tenantColumn() + " is '" + tenant + "'");
             case TableChange.Delete(QueryPlan selection) ->
                 edit.delete(edit.select(selection, List.of(edit.frameOf(ownRows()))), tenant);
             case TableChange.DeleteKey(Rows key)
-            when table.hasTenantInKey() && mayLeaveBehind(key) -> own(key).size() == 0 ? 0 : edit.apply(change);
+            when mayLeaveBehind(key) -> own(key).size() == 0 ? 0 : edit.apply(change);
             case TableChange.DeleteKey(Rows key) -> edit.delete(ownRowWith(key), tenant);
         };
     }
@@ -150,13 +142,6 @@ public final class TenantView implements TableView {
         return own(edit.select(table.plan(), List.of(edit.frameOf(own(edit.foundRows())), edit.frameOfChanges())));
     }
 
-    /** How many rows of others an insertion could replace. */
-    private int exposedRows() {
-        if (table.hasTenantInKey()) return 0;
-        Rows all = edit.rows();
-        return all.size() - own(all).size();
-    }
-
     private Rows own(Rows rows) {
         var own = new Rows(rows.schema());
         TextColumn tenants = rows.texts(tenantColumn);
@@ -164,17 +149,15 @@ public final class TenantView implements TableView {
         return own;
     }
 
-    private void checkRoom(Amount after, Amount before, Amount room) {
-        String rule = "the quota of " + tenant + " is " + quota + " in each table";
-        if (!after.fitsIn(room)) throw new QueryLimitException(rule + ", and it would have " + after);
-        if (!after.fitsIn(before)
-                && !after.plus(edit.recentWrites.underWay(tenant)).fitsIn(room))
-            throw new TooSoonException(rule + ", and its other requests are taking that room");
+    private void checkRoom(Amount after, Amount room) {
+        if (!after.fitsIn(room))
+            throw new QueryLimitException(
+                    "the quota of " + tenant + " is " + quota + " in each table, and it would have " + after);
     }
 
     private void checkPace(Amount inserted, Amount most) {
         String rule = "the quota of " + tenant + " is to insert " + most + " in " + RECENT_WINDOWS + " s";
         if (!inserted.fitsIn(most)) throw new QueryLimitException(rule + ", and these are " + inserted);
-        if (!inserted.plus(edit.recentWrites.written(tenant)).fitsIn(most)) throw new TooSoonException(rule);
+        if (!inserted.plus(edit.insertedLately(tenant, RECENT_WINDOWS)).fitsIn(most)) throw new TooSoonException(rule);
     }
 }

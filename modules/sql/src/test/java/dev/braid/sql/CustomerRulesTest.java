@@ -201,6 +201,19 @@ class CustomerRulesTest {
     }
 
     @Test
+    void anAlertStaysMutedIfItsRuleWasChangedThenMutedAndThenDeleted() throws IOException {
+        changes("('c1', 'r', 'loss', '10.1.1.0/24', 5, NULL, 1, 1)", second -> {
+            ping("europe", "10.1.1.1", "null");
+            if (second == 20) change(INSERT + "('c1', 'r', 'loss', '10.1.1.0/24', 5, NULL, 2, 1)");
+            if (second == 23)
+                change(
+                        "INSERT INTO rules VALUES ('c1', 'r', 'loss', '10.1.1.0/24', 5, NULL, 2, 1, TIMESTAMP '2100-01-01 00:00:00')");
+            if (second == 26) change("DELETE FROM rules");
+        });
+        assertThat(lastRow.get("braid_muted").asBoolean()).isTrue();
+    }
+
+    @Test
     void anOpenAlertFollowsLaterBadSecondsAndMutes() throws IOException {
         String rule = "'c1', 'r', 'latency', '10.1.1.0/24', 100, NULL, 1, 2";
         changes("(" + rule + ")", second -> {
@@ -250,7 +263,7 @@ class CustomerRulesTest {
                 case Planner.DeclaredStream it ->
                     parsers.put(it.name(), new BatchParser(it.stream().schema()));
                 case Planner.DeclaredTable it ->
-                    tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, 0, 1, Long.MAX_VALUE));
+                    tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, Long.MAX_VALUE));
                 case Planner.DeclaredChange it -> tables.get(it.name()).apply(it.change());
                 case Planner.DeclaredQuery it -> plans.put(it.name(), it.plan());
                 default -> {}

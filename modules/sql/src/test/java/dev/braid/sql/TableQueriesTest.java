@@ -164,7 +164,7 @@ public class TableQueriesTest {
                         List.of(),
                         "CREATE TABLE t (k BIGINT, PRIMARY KEY (k)); INSERT INTO t VALUES (1), (2); DELETE FROM t WHERE k = 1");
         TableDefinition table = ((Planner.DeclaredTable) script.getFirst()).table();
-        var edit = new TableEdit(table, TestData.FIRST, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
+        var edit = new TableEdit(table, TestData.FIRST, Long.MAX_VALUE);
         for (Planner.Declaration change : script.subList(1, 3)) edit.apply(((Planner.DeclaredChange) change).change());
         Compactor share = Engine.compile(table.plan())
                 .compactor(TableBranch.of(table.plan()).getFirst());
@@ -174,7 +174,7 @@ public class TableQueriesTest {
         assertThat(share.frames(1).getFirst()).isEqualTo(whole);
         share.forgetBefore(TestData.FIRST + 2 * TableDefinition.MOST_DELAY_WINDOWS);
         assertThat(share.frames(1).getFirst()).isNotEqualTo(whole);
-        var later = new TableEdit(table, TestData.FIRST + 2000, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
+        var later = new TableEdit(table, TestData.FIRST + 2000, Long.MAX_VALUE);
         later.addPart(share.frames(1).getFirst());
         assertThat(later.rows().size()).isOne();
     }

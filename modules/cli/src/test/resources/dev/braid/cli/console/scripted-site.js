@@ -122,6 +122,7 @@
     const [, v1, what, name, windows] = url.pathname.split('/');
     if (v1 !== 'v1') return realFetch(address, options);
     if (site.down.includes(url.host)) throw new TypeError('no answer');
+    if (what === 'table-version') return Response.json({ version: '1' });
     // A token is its tenant's name.
     const user = options.headers?.Authorization?.slice(7) ?? site.login();
     if (user === 'wrong' && options.method !== 'DELETE') return Response.json({ error: 'wrong token' }, { status: 401 });

@@ -24,6 +24,7 @@ public final class Api {
     private static final Set<String> TENANTS_ROUTES = Set.of(
             "GET queries",
             "GET queries/*",
+            "GET table-version",
             "GET tables",
             "GET tables/*",
             "GET tables/*/rows",
@@ -113,6 +114,8 @@ public final class Api {
                 throw new Refusal(403, "a tenant's token can't make a dry run");
             if (Parameters.problemWith(request.parameters(), route.parameters()) instanceof String problem)
                 throw new Refusal(400, problem);
+            if (call.parameter("version") instanceof String version && !version.matches("[0-8]?[0-9]{1,18}"))
+                throw new Refusal(400, "version must be one that GET /v1/table-version gave");
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
             int mostBytes = Control.mostBodyBytes(request.path());
@@ -218,9 +221,10 @@ public final class Api {
         add("GET tables", Where.HERE, tables::list);
         add("GET tables/*", Where.HERE, tables::show);
         add("GET tables/*/rows?page", Where.HERE, tables::rows);
-        add("POST tables/*/rows?dry_run", Where.HERE, tables::load);
-        add("PUT tables/*/rows?dry_run", Where.HERE, tables::load);
-        add("POST tables/*/swap", Where.HERE, tables::swap);
+        add("POST tables/*/rows?dry_run&version", Where.HERE, tables::load);
+        add("PUT tables/*/rows?dry_run&version", Where.HERE, tables::load);
+        add("POST tables/*/swap?version", Where.HERE, tables::swap);
+        add("GET table-version", Where.HERE, tables::version);
 
         var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);
@@ -236,9 +240,9 @@ public final class Api {
         var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
-        add("POST queries?from&dry_run&force", Where.PLACER, call -> queries.apply(call, false));
+        add("POST queries?from&dry_run&force&version", Where.PLACER, call -> queries.apply(call, false));
         add(
-                "POST sql?from&dry_run&force",
+                "POST sql?from&dry_run&force&version",
                 Where.PLACER,
                 call -> queries.apply(call, call.caller().isAdmin()));
         add("DELETE queries/*", Where.PLACER, queries::drop);
@@ -270,8 +274,8 @@ public final class Api {
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
-        add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, catalog)::restore);
-        add("POST catalog/restore/*?continues", Where.HERE, tables.backups()::restorePart);
+        add("POST catalog/restore?without_queries", Where.PLACER, new Restore(context, scripts, catalog)::restore);
+        add("POST catalog/restore/*?continues&version", Where.HERE, tables.backups()::restorePart);
         add("POST catalog/recover?force", Where.HERE, new CatalogRecovery(context, forwarder)::recover);
     }
 

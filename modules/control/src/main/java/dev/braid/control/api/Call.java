@@ -11,7 +11,9 @@ import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.table.Arrival;
+import dev.braid.control.table.TableAccess;
 import dev.braid.operators.plan.SqlException;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +47,23 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
         return "true".equals(parameter("force"));
     }
 
+    /** For a change to a table's rows. */
+    TableAccess.Sender sender() {
+        String version = parameter("version");
+        return new TableAccess.Sender(
+                caller(),
+                request.allowed(),
+                request.body().length,
+                version == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(version)),
+                arrival,
+                deadlineNanos);
+    }
+
     boolean isDryRun() {
         return "true".equals(parameter("dry_run"));
     }
 
-    /** Changes to rows are ordered by their arrival. Others are not, so one that its caller may have given up is refused. */
+    /** A change to rows is refused only if it would undo a later one. Others can't tell, so one that its caller may have given up is refused. */
     boolean mayBeAbandoned() {
         return !request.method().equals("GET") && arrival.doubtMillis() > MOST_DOUBT_MILLIS;
     }

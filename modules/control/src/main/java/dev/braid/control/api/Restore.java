@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.RestoreSteps;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.catalog.ClusterState;
@@ -38,6 +39,8 @@ final class Restore {
         CatalogChanges.checkRevoked(revoked);
         // A cluster file may give a longer retention than the API takes.
         long keepWindows = Math.min(backup.path("retention_s").asLong(), CatalogChanges.LONGEST_KEEP_WINDOWS);
+        boolean startsQueries = !"true".equals(call.parameter("without_queries"));
+        long from = backup.path(RestoreSteps.FILLED_FROM).asLong();
         var outliner = new Outliner(context.planner());
         scripts.run(
                 call,
@@ -51,15 +54,19 @@ final class Restore {
                             call,
                             draft -> {
                                 var problems = new ArrayList<>(sql.problems);
-                                List<String> restored = new SqlRestore(context, sql, state.definitions(), outliner)
-                                        .asFarAsFits(draft, problems);
+                                List<String> restored = new SqlRestore(
+                                                context, sql, state.definitions(), outliner, from)
+                                        .asFarAsFits(draft, startsQueries ? sql.queries.size() : 0, problems);
                                 restoreSettings(draft, backup, restored);
                                 problems.addAll(ordersLacking(draft, backup));
                                 // They were within the limit once, and a token must not come back to life for the sake
                                 // of one.
                                 draft.revokedTokens.addAll(revoked);
                                 settings.keep(draft, Math.max(draft.keepWindows, keepWindows));
-                                answer.put("result", summary(restored, sql.kept, revoked.size()));
+                                var all = new ArrayList<>(ApiJson.texts(backup, RestoreSteps.RESTORED));
+                                all.addAll(restored);
+                                answer.put("result", summary(all, sql.kept, revoked.size()));
+                                if (!startsQueries) ApiJson.putTexts(answer, RestoreSteps.RESTORED, all);
                                 ApiJson.putTexts(answer, "problems", problems);
                                 putTableIds(answer.putObject("table_ids"), draft, sql);
                             },

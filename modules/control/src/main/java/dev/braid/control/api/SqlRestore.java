@@ -5,17 +5,17 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.table.TableCreation;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a backup's SQL into a draft, as far as the cluster's limits allow. */
-record SqlRestore(ApiContext context, BackupSql sql, Definitions basis, Outliner outliner) {
-    /** Gives the names of what it restored, and adds a problem for each of the rest. */
-    List<String> asFarAsFits(Draft draft, List<String> problems) {
-        int all = sql.queries.size();
+/** Puts a backup's SQL into a draft, as far as the cluster's limits allow. No query begins before the window that first sees the tables' rows. */
+record SqlRestore(ApiContext context, BackupSql sql, Definitions basis, Outliner outliner, long filledFrom) {
+    /** Of the queries it takes the first {@code all}. Gives the names of what it restored, and adds a problem for each of the rest. */
+    List<String> asFarAsFits(Draft draft, int all, List<String> problems) {
         String limit = limitPassedBy(all);
         if (limit == null) return restore(draft, all, problems);
         int fitting = -1;
@@ -67,9 +67,13 @@ record SqlRestore(ApiContext context, BackupSql sql, Definitions basis, Outliner
         // It was created while the backup was being planned.
         if (context.state().existingQueries().stream()
                 .anyMatch(query -> query.name().equals(name))) return;
+        QueryPlan plan = planned.query().plan();
+        OptionalLong from =
+                plan.readsKeyedTable() && filledFrom > context.view().present(plan)
+                        ? OptionalLong.of(filledFrom)
+                        : OptionalLong.empty();
         try {
-            context.scriptEditor()
-                    .declareQuery(draft, planned.query(), sql.placeInCluster(planned.place()), OptionalLong.empty());
+            context.scriptEditor().declareQuery(draft, planned.query(), sql.placeInCluster(planned.place()), from);
             restored.add(name);
         } catch (Refusal refusal) {
             problems.add(name + " was not restored: " + refusal.getMessage());

@@ -44,6 +44,10 @@ final class Staleness {
         if (versions.size() > NEWS_SPREADS_TICKS) versions.removeFirst();
     }
 
+    long revokedInVersion() {
+        return revokedInVersion;
+    }
+
     boolean hasJustWoken() {
         return stalls.awakeNanos() < WAKING_NANOS;
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.RestoreProblems;
+import dev.braid.catalog.RestoreSteps;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
@@ -16,7 +17,7 @@ import dev.braid.operators.plan.TableChange;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,38 +48,62 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
                     422,
                     "the tables' rows are too many for one answer; `braid catalog backup` reads them table by table");
         KeyedTable table = left.next();
-        access.read(
-                table, call.caller(), call::isAwaited, context.loop().nanos() + TABLE_NANOS, whenDone(call, done -> {
-                    byte[] rows = Objects.requireNonNull(done.rows());
+        access.reads.read(
+                table,
+                call.caller(),
+                call::isAwaited,
+                context.loop().nanos() + TABLE_NANOS,
+                rows -> call.attempt(() -> {
                     backup.withArray("tables")
                             .add(TableRequests.describe(table)
                                     .putRawValue("rows", new RawValue(new String(rows, StandardCharsets.UTF_8))));
                     backUp(call, backup, left, roomBytes - rows.length);
-                }));
+                }),
+                call::refuse);
     }
 
-    /** The placer restores all but the rows, and gives the ids of the tables that may take them. */
+    /** The placer restores all but the rows, in {@linkplain RestoreSteps steps}, and gives the ids of the tables that may take them. */
     void restore(Call call) {
         work.run(call, () -> (ObjectNode) call.json(), backup -> {
             List<JsonNode> tables = ApiJson.items(backup, "tables");
             backup.remove("tables");
-            Control.Request sent = call.request();
-            var rest = new Control.Request(
-                    sent.method(),
-                    sent.path(),
-                    sent.parameters(),
-                    bytesOf(backup),
-                    sent.caller(),
-                    sent.allowed(),
-                    sent.turn(),
-                    sent.abandoned());
-            placer.accept(
-                    rest,
-                    response -> call.attempt(() -> {
-                        if (response.status() != 200) call.reply().accept(response);
-                        else fillAll(call, tables.iterator(), (ObjectNode) ApiJson.parse(response.json()));
-                    }));
+            Map<String, String> asked = call.request().parameters();
+            if (tables.isEmpty()) restoreSql(call, backup, asked, call::answer);
+            else
+                restoreSql(
+                        call,
+                        backup,
+                        Map.of("without_queries", "true"),
+                        first -> fillAll(call, tables.iterator(), first.without("problems"), () -> {
+                            backup.set(RestoreSteps.RESTORED, first.remove(RestoreSteps.RESTORED));
+                            backup.put(
+                                    RestoreSteps.FILLED_FROM,
+                                    first.path("from_window").asLong());
+                            restoreSql(call, backup, asked, last -> {
+                                last.withArray("problems").addAll(first.withArray("problems"));
+                                call.answer(first.setAll(last));
+                            });
+                        }));
         });
+    }
+
+    private void restoreSql(Call call, ObjectNode backup, Map<String, String> parameters, Consumer<ObjectNode> then) {
+        Control.Request sent = call.request();
+        var rest = new Control.Request(
+                sent.method(),
+                sent.path(),
+                parameters,
+                bytesOf(backup),
+                sent.caller(),
+                sent.allowed(),
+                sent.turn(),
+                sent.abandoned());
+        placer.accept(
+                rest,
+                response -> call.attempt(() -> {
+                    if (response.status() != 200) call.reply().accept(response);
+                    else then.accept((ObjectNode) ApiJson.parse(response.json()));
+                }));
     }
 
     /** Takes the rows of one table of a backup whose SQL has been restored, or as many of them as fit in a request. */
@@ -87,7 +112,7 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
         fill(call, call.request().path().getLast(), call.request()::body, continues, call::answer);
     }
 
-    private void fillAll(Call call, Iterator<JsonNode> left, ObjectNode answer) {
+    private void fillAll(Call call, Iterator<JsonNode> left, ObjectNode answer, Runnable then) {
         while (left.hasNext()) {
             JsonNode saved = left.next();
             String name = saved.path("table").asText();
@@ -97,14 +122,18 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
             }
             fill(call, id, () -> bytesOf(saved.path("rows")), false, change -> {
                 answer.withArray("changes").add(change);
-                answer.set("from_window", change.get("from_window"));
+                answer.put(
+                        "from_window",
+                        Math.max(
+                                answer.path("from_window").asLong(),
+                                change.path("from_window").asLong()));
                 int leftOut = change.path("left_out").asInt();
                 if (leftOut > 0) answer.withArray("problems").add(RestoreProblems.rowsLeftOut(name, leftOut));
-                fillAll(call, left, answer);
+                fillAll(call, left, answer, then);
             });
             return;
         }
-        call.answer(answer);
+        then.run();
     }
 
     private void fill(Call call, String id, Supplier<byte[]> json, boolean continues, Consumer<ObjectNode> then) {
@@ -118,26 +147,22 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
         });
     }
 
-    /** It replaces no row, so it needn't be dated by when its request arrived. */
     private void fill(Call call, KeyedTable table, Rows rows, boolean continues, Consumer<ObjectNode> then) {
         long now = context.loop().nanos();
-        List<TableChange> changes = List.of(new TableChange.Compare(rows), new TableChange.Fill(rows, continues));
+        var own = new Call(call.id(), call.request(), call.reply(), new Arrival(now, now, 0), now + TABLE_NANOS);
         access.change(
                 table,
-                changes,
-                call.caller(),
-                call.request().allowed(),
-                call.request().body().length,
-                Arrival.at(now),
-                now + TABLE_NANOS,
-                whenDone(call, done -> {
-                    int inserted = done.counts().getLast();
+                List.of(new TableChange.Fill(rows, continues)),
+                own.sender(),
+                outcome -> call.attempt(() -> {
+                    if (outcome.refusal() instanceof Refusal refusal) throw refusal;
+                    int count = outcome.counts().getFirst();
                     then.accept(ApiJson.object()
                             .put("table", table.name())
-                            .put("inserted", inserted)
+                            .put("inserted", Math.max(0, count))
                             .put("deleted", 0)
-                            .put("left_out", done.counts().getFirst() - inserted)
-                            .put("from_window", done.fromWindow()));
+                            .put("left_out", Math.max(0, -count))
+                            .put("from_window", outcome.fromWindow()));
                 }));
     }
 
@@ -149,14 +174,5 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
 
     private static byte[] bytesOf(JsonNode json) {
         return json.toString().getBytes(StandardCharsets.UTF_8);
-    }
-
-    private static Consumer<TableAccess.Outcome> whenDone(Call call, Consumer<TableAccess.Done> then) {
-        return outcome -> call.attempt(() -> {
-            switch (outcome) {
-                case TableAccess.Refused(Refusal refusal) -> throw refusal;
-                case TableAccess.Done done -> then.accept(done);
-            }
-        });
     }
 }

@@ -10,6 +10,8 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.ChangeOutcome;
 import dev.braid.control.table.TableAccess;
 import dev.braid.control.table.TablePages;
 import dev.braid.frame.JsonRows;
@@ -27,7 +29,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,9 @@ final class TableRequests {
 
     /** How long this node may take to hear of a table that another request has just created. */
     private static final double CATALOG_SECONDS = 2;
+
+    /** Longer than a new writer takes to begin, and shorter than the command line waits for a read. */
+    private static final double VERSION_SECONDS = 7;
 
     private static final int MOST_TENANTS_STATEMENTS = 50;
 
@@ -64,7 +68,7 @@ final class TableRequests {
                 context.replicas(),
                 context.channel(),
                 () -> context.store().encoded() == null ? null : context.state().catalog(),
-                staleness::hasJustWoken));
+                staleness::revokedInVersion));
     }
 
     static boolean mayChangeRows(Call script) {
@@ -197,25 +201,29 @@ final class TableRequests {
             if (page != null && !isFirst)
                 access.pages.read(table, TablePages.Cursor.parse(page, table), call::isAwaited, answer, call::refuse);
             else
-                access.read(
+                access.reads.read(
                         table,
                         call.caller(),
                         call::isAwaited,
                         call.deadlineNanos(),
-                        outcome -> call.attempt(() -> {
-                            switch (outcome) {
-                                case TableAccess.Done done -> answer.accept(Objects.requireNonNull(done.rows()), null);
-                                case TableAccess.Refused(Refusal refusal)
-                                when isFirst && !isTenants && refusal.status() == 422 ->
-                                    access.pages.begin(
-                                            table,
-                                            call::isAwaited,
-                                            first -> answer.accept(new byte[] {'[', ']'}, first),
-                                            call::refuse);
-                                case TableAccess.Refused(Refusal refusal) -> throw refusal;
-                            }
+                        rows -> answer.accept(rows, null),
+                        refusal -> call.attempt(() -> {
+                            if (!isFirst || isTenants || refusal.status() != 422) throw refusal;
+                            access.pages.begin(
+                                    table,
+                                    call::isAwaited,
+                                    first -> answer.accept(new byte[] {'[', ']'}, first),
+                                    call::refuse);
                         }));
         });
+    }
+
+    /** It is a text, since JSON's numbers can't hold it. */
+    void version(Call call) {
+        access.version(
+                context.loop().nanos() + Seconds.nanos(VERSION_SECONDS),
+                version -> call.answer(ApiJson.object().put("version", Long.toString(version))),
+                call::refuse);
     }
 
     /** A PUT replaces all the rows. */
@@ -366,19 +374,11 @@ final class TableRequests {
         access.change(
                 edit.table(),
                 edit.changes(),
-                call.caller(),
-                call.request().allowed(),
-                call.request().body().length,
-                call.arrival(),
-                call.deadlineNanos(),
+                call.sender(),
                 outcome -> call.attempt(() -> {
-                    switch (outcome) {
-                        case TableAccess.Refused(Refusal refusal) -> throw afterSome(refusal, answer);
-                        case TableAccess.Done done -> {
-                            note(edit, done, answer);
-                            apply(call, edits.subList(1, edits.size()), answer, then);
-                        }
-                    }
+                    if (outcome.refusal() instanceof Refusal refusal) throw afterSome(refusal, answer);
+                    note(edit, outcome, answer);
+                    apply(call, edits.subList(1, edits.size()), answer, then);
                 }));
     }
 
@@ -394,7 +394,7 @@ final class TableRequests {
                                 + String.join(", ", new LinkedHashSet<>(done)));
     }
 
-    private static void note(Edit edit, TableAccess.Done done, ObjectNode answer) {
+    private static void note(Edit edit, ChangeOutcome done, ObjectNode answer) {
         int inserted = 0;
         var deletions = new ArrayList<Integer>();
         for (int index = 0; index < edit.changes().size(); index++)

@@ -49,6 +49,10 @@ public final class Smile {
         }
     }
 
+    public static <T> T read(byte[] bytes, Class<T> type) {
+        return type.cast(read(bytes, MAPPER.constructType(type)));
+    }
+
     static Object read(byte[] bytes, JavaType type) {
         try {
             return MAPPER.readValue(bytes, type);

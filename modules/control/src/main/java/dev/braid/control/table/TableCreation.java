@@ -25,6 +25,13 @@ public final class TableCreation {
     public static void declare(
             Draft draft, Planner.DeclaredTable declared, Outliner outliner, long window, @Nullable ClusterView view) {
         if (draft.findTable(declared.name()) != null) return;
+        // A cluster file of 0.6 must still form the cluster that its backups are restored into.
+        if (view != null && declared.table().hasContestedKeys())
+            throw new Refusal(
+                    400,
+                    "tenants may change " + declared.name() + ", so its primary key must have "
+                            + declared.table().tenantColumn()
+                            + "; add that to the key, or give the table tenant_access = 'read'");
         draft.define(declared, outliner);
         create(draft, declared.table(), window, view);
     }

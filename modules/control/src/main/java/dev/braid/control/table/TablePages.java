@@ -79,7 +79,7 @@ public final class TablePages {
         reading.cancel = new OpenChanges(
                 node,
                 table,
-                node.loop().nanos(),
+                Long.MAX_VALUE,
                 0,
                 _ -> {},
                 reading.patience::progressed,

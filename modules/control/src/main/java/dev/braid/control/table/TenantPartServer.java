@@ -12,7 +12,6 @@ import dev.braid.platform.Loop;
 import dev.braid.sql.TenantParts;
 import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
-import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ final class TenantPartServer {
     /** A reading takes a round trip to a peer, and serves only the requests that came before it. */
     private static final int MOST_ROUNDS = 4;
 
-    /** Changes are read from this long before a request, for its quota. That also allows for its way here, and for rows that were cut up as long ago. */
+    /** Changes are read from this long ago, for a tenant's quota. So rows that were cut up as long ago still serve. */
     private static final long REACH_NANOS = Seconds.nanos(TenantView.RECENT_WINDOWS);
 
     /** Those who wait have asked the other members by then. */
@@ -44,8 +43,7 @@ final class TenantPartServer {
     /** Requests that come so soon after a part has arrived were sent before that. */
     private static final long CROSSING_NANOS = Seconds.nanos(1);
 
-    private record Request(
-            NodeId from, long id, KeyedTable table, String tenant, long arrivedNanos, boolean wantsLarge) {}
+    private record Request(NodeId from, long id, KeyedTable table, String tenant, long savedFrom, boolean wantsLarge) {}
 
     private final TableAccess.Parts node;
     private final SequencedMap<Long, Request> waiting = new LinkedHashMap<>();
@@ -76,15 +74,7 @@ final class TenantPartServer {
         if (waiting.size() == MOST_WAITING || !(node.catalog().get() instanceof Catalog catalog)) return;
         for (KeyedTable table : catalog.keyedTables())
             if (table.stream().equals(stream))
-                waiting.put(
-                        id,
-                        new Request(
-                                message.from(),
-                                id,
-                                table,
-                                in.text(),
-                                node.loop().nanos() - in.varint(),
-                                in.bool()));
+                waiting.put(id, new Request(message.from(), id, table, in.text(), in.i64(), in.bool()));
         next();
     }
 
@@ -107,16 +97,18 @@ final class TenantPartServer {
         Round(KeyedTable table, List<Request> requests) {
             this.table = table;
             this.requests = new ArrayList<>(requests);
-            long firstNanos =
-                    requests.stream().mapToLong(Request::arrivedNanos).min().orElseThrow();
-            reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, 0, _ -> {}, () -> {}, this::findRows);
+            long from = requests.stream().mapToLong(Request::savedFrom).min().orElseThrow();
+            reading = new OpenChanges(node, table, from, TenantView.RECENT_WINDOWS, _ -> {}, () -> {}, this::findRows);
         }
 
         private void findRows(OpenChanges.Found changes) {
             timeout.cancel();
-            long savedFrom = Math.min(changes.readFrom(), Windows.of(changes.arrivedMillis()));
             cuts.find(
-                    table, requests.stream().map(Request::tenant).toList(), savedFrom, changes.readFrom(), outcome -> {
+                    table,
+                    requests.stream().map(Request::tenant).toList(),
+                    changes.savedFrom(),
+                    changes.openFrom(),
+                    outcome -> {
                         switch (outcome) {
                             case TableCuts.Cut cut -> divide(changes, cut);
                             case TableCuts.Refused(String reason) -> {
@@ -163,14 +155,12 @@ final class TenantPartServer {
                 if (cut.parts().omitted().contains(request.tenant())) continue;
                 var own = new OpenChanges.Found(
                         all.window(),
-                        all.readFrom(),
-                        all.arrivedMillis(),
-                        saved.getOrDefault(request.tenant(), List.of()),
-                        all.underWay().stream()
-                                .filter(intent -> intent.concerns(request.tenant()))
-                                .toList());
+                        all.openFrom(),
+                        all.savedFrom(),
+                        all.trioMillis(),
+                        saved.getOrDefault(request.tenant(), List.of()));
                 TenantParts.Part rows = cut.parts().byTenant().getOrDefault(request.tenant(), TenantParts.Part.EMPTY);
-                send(request, new TenantReads.Part(reading.trioMillis(), own, rows));
+                send(request, new TenantReads.Part(own, rows));
             }
         }
 

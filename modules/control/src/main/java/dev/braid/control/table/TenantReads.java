@@ -9,9 +9,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.platform.Requests;
 import dev.braid.sql.Amount;
-import dev.braid.sql.Intent;
 import dev.braid.sql.TenantParts;
-import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Collections;
@@ -40,31 +38,26 @@ final class TenantReads {
         WORKING
     }
 
-    /** A member's answer, with its clock as it left. */
-    record Part(long trioMillis, OpenChanges.Found changes, TenantParts.Part rows) {
+    /** A member's answer. */
+    record Part(OpenChanges.Found changes, TenantParts.Part rows) {
         void write(WireWriter out) {
-            out.i64(trioMillis).i64(changes.window()).i64(changes.readFrom()).i64(changes.arrivedMillis());
-            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes()));
-            out.list(changes.underWay(), (_, intent) -> intent.write(out)).list(rows.frames(), WireWriter::bytes);
+            out.i64(changes.window())
+                    .i64(changes.openFrom())
+                    .i64(changes.savedFrom())
+                    .i64(changes.trioMillis());
+            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes())).list(rows.frames(), WireWriter::bytes);
             out.varint(rows.deletedKeys().rows()).varint(rows.deletedKeys().characters());
         }
 
         static Part read(WireReader in) {
             return new Part(
-                    in.i64(),
                     new OpenChanges.Found(
-                            in.i64(),
-                            in.i64(),
-                            in.i64(),
-                            in.list(_ -> Batch.decode(in.bytes())),
-                            in.list(Intent::read)),
+                            in.i64(), in.i64(), in.i64(), in.i64(), in.list(_ -> Batch.decode(in.bytes()))),
                     new TenantParts.Part(in.list(WireReader::bytes), new Amount(in.varint(), in.varint())));
         }
     }
 
     private record Read(
-            KeyedTable table,
-            long arrivedNanos,
             Sender sender,
             Runnable progress,
             BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
@@ -118,7 +111,7 @@ final class TenantReads {
     Runnable read(
             KeyedTable table,
             String tenant,
-            long arrivedNanos,
+            long savedFrom,
             Runnable progress,
             BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
             Consumer<String> refused) {
@@ -133,16 +126,11 @@ final class TenantReads {
             for (NodeId member : sender.whomToAsk()) {
                 WireWriter request =
                         node.channel().start(MessageKind.TENANT_PART_REQUEST).i64(id);
-                request.text(table.stream()).text(tenant).varint(node.loop().nanos() - arrivedNanos);
+                request.text(table.stream()).text(tenant).i64(savedFrom);
                 node.channel().send(member, request.bool(member.equals(sender.chosen)));
             }
         };
-        open.start(
-                new Read(table, arrivedNanos, sender, progress, reply, refused),
-                Integer.MAX_VALUE,
-                ASK_AGAIN_NANOS,
-                ask,
-                () -> {});
+        open.start(new Read(sender, progress, reply, refused), Integer.MAX_VALUE, ASK_AGAIN_NANOS, ask, () -> {});
         return () -> open.finish(asked.get());
     }
 
@@ -151,7 +139,11 @@ final class TenantReads {
         long id = in.i64();
         if (!(open.peek(id) instanceof Read read)) return;
         switch (in.oneOf(Answer.values())) {
-            case PART -> take(id, read, Part.read(in));
+            case PART -> {
+                Part part = Part.read(in);
+                open.finish(id);
+                read.reply().accept(part.changes(), part.rows());
+            }
             case OFFER -> {
                 read.progress().run();
                 read.sender().offeredBy(message.from());
@@ -159,26 +151,5 @@ final class TenantReads {
             case WORKING -> read.progress().run();
             case REFUSAL -> read.refused().accept(in.text());
         }
-    }
-
-    private void take(long id, Read read, Part part) {
-        OpenChanges.Found changes = part.changes();
-        long arrivedMillis = Math.min(
-                OpenChanges.arrival(read.table(), part.trioMillis(), node.loop().nanos() - read.arrivedNanos()),
-                Windows.endMillis(changes.window()) - 1);
-        // It was held up on its way, and so lacks some of the changes since the request arrived.
-        if (arrivedMillis < changes.arrivedMillis()) return;
-
-        open.finish(id);
-
-        read.reply()
-                .accept(
-                        new OpenChanges.Found(
-                                changes.window(),
-                                changes.readFrom(),
-                                arrivedMillis,
-                                changes.saved(),
-                                changes.underWay()),
-                        part.rows());
     }
 }

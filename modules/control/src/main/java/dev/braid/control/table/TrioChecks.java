@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
@@ -25,22 +26,43 @@ import org.jspecify.annotations.Nullable;
 final class TrioChecks {
     private static final long ASK_AGAIN_NANOS = Seconds.nanos(0.2);
 
-    enum Verdict {
-        SOUND,
-        DROPPED,
-        LOST
-    }
+    static final String TROUBLE = "too few of its members say that they have the table";
+    static final String DROPPED = "the table has been dropped, which this node had yet to hear; try again";
 
-    private static final class Check {
-        final @Nullable String stream;
-        final Consumer<Verdict> reply;
-        final Map<NodeId, Custody> answers = new HashMap<>();
-        long id;
-        long version;
+    final class Check {
+        private final @Nullable String stream;
+        private final Consumer<Refusal> failed;
+        private final Map<NodeId, Custody> answers = new HashMap<>();
+        private long id;
+        private long version;
 
-        Check(@Nullable String stream, Consumer<Verdict> reply) {
+        /** Null once the table is known to stand. */
+        private @Nullable Runnable waiting = () -> {};
+
+        private Check(@Nullable String stream, Consumer<Refusal> failed) {
             this.stream = stream;
-            this.reply = reply;
+            this.failed = failed;
+        }
+
+        void onceSound(Runnable then) {
+            if (waiting == null) then.run();
+            else waiting = then;
+        }
+
+        void cancel() {
+            open.finish(id);
+        }
+
+        private void pass() {
+            cancel();
+            Runnable then = Objects.requireNonNull(waiting);
+            waiting = null;
+            then.run();
+        }
+
+        private void fail(int status, String reason) {
+            cancel();
+            failed.accept(new Refusal(status, reason));
         }
     }
 
@@ -54,11 +76,11 @@ final class TrioChecks {
         node.channel().on(MessageKind.TABLE_CUSTODY, this::hear);
     }
 
-    /** It asks until it has a verdict, or what it gives is run. With no table it only levels the catalog. */
-    Runnable check(@Nullable KeyedTable table, Consumer<Verdict> reply) {
-        var check = new Check(table == null ? null : table.stream(), reply);
+    /** It asks until it knows, or is cancelled. With no table it only levels the catalog. */
+    Check check(@Nullable KeyedTable table, Consumer<Refusal> failed) {
+        var check = new Check(table == null ? null : table.stream(), failed);
         open.start(check, Integer.MAX_VALUE, ASK_AGAIN_NANOS, id -> ask(id, check), () -> {});
-        return () -> open.finish(check.id);
+        return check;
     }
 
     private void ask(long id, Check check) {
@@ -86,23 +108,21 @@ final class TrioChecks {
         if (!(open.peek(message.body().i64()) instanceof Check check)) return;
         if (check.answers.put(message.from(), message.body().oneOf(Custody.values())) == null)
             check.version = Math.max(check.version, message.version());
-        if (verdictOn(check) instanceof Verdict verdict) {
-            open.finish(check.id);
-            check.reply.accept(verdict);
-        }
+        if (check.stream != null && find(check.stream) == null) check.fail(503, DROPPED);
+        else judge(check);
     }
 
-    private @Nullable Verdict verdictOn(Check check) {
-        if (check.stream != null && find(check.stream) == null) return Verdict.DROPPED;
+    private void judge(Check check) {
         List<Custody> answers = members().stream()
                 .map(check.answers::get)
                 .filter(Objects::nonNull)
                 .toList();
         int most = members().size() / 2 + 1;
         // Their answers have made this node fetch any newer version.
-        if (answers.size() < most || catalog().version() < check.version) return null;
-        if (check.stream == null || answers.contains(Custody.KEPT)) return Verdict.SOUND;
-        return Collections.frequency(answers, Custody.LOST) == members().size() ? Verdict.LOST : null;
+        if (answers.size() < most || catalog().version() < check.version) return;
+        if (check.stream == null || answers.contains(Custody.KEPT)) check.pass();
+        else if (Collections.frequency(answers, Custody.LOST) == members().size())
+            check.fail(409, "its rows are lost; drop it, and restore it from a backup or create it again");
     }
 
     private @Nullable KeyedTable find(String stream) {

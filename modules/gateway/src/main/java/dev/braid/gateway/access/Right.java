@@ -32,7 +32,7 @@ public enum Right {
     public static Right toCall(String method, List<String> path) {
         return switch (method + " " + (path.isEmpty() ? "" : path.getFirst())) {
             case "GET streams" -> READ_STREAM_DEFINITIONS;
-            case "GET queries", "GET tables" -> READ_ROWS;
+            case "GET queries", "GET tables", "GET table-version" -> READ_ROWS;
             case "POST sql", "POST queries", "POST tables", "PUT tables" -> CHANGE_ROWS;
             case "DELETE queries", "POST explain" -> CHANGE_QUERIES;
             default -> method.equals("GET") ? READ_CLUSTER : CHANGE_CLUSTER;

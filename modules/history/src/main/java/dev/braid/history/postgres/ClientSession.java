@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's statements, by the simple or the extended protocol. Each sees the newest windows, in a transaction or not. */
 final class ClientSession {
+    /** Well within the two minutes for which the writer looks back. */
+    private static final long LONGEST_DOUBT_NANOS = 60_000_000_000L;
+
     /** What {@code unknown} is called, which some drivers send for no type. */
     private static final int UNKNOWN = 705;
 
@@ -49,6 +52,8 @@ final class ClientSession {
 
     /** When the messages that are being served began to arrive. */
     private long arrivedNanos;
+
+    private long repliedNanos;
 
     ClientSession(Wire wire, Visit visit, Settings settings, Heap.Room memory) {
         this.wire = wire;
@@ -76,7 +81,7 @@ final class ClientSession {
             greet(key);
             boolean awaitsSync = false, isPipelined = false;
             for (char type; (type = wire.readType()) != 'X'; ) {
-                if (!isPipelined) arrivedNanos = wire.arrivedNanos();
+                if (!isPipelined) arrivedNanos = earliestSending();
                 ByteBuffer message = wire.readContent(Questions.MOST_SQL_BYTES);
                 if (awaitsSync && type != 'S') continue;
                 awaitsSync = !attempt(type, message);
@@ -95,6 +100,14 @@ final class ClientSession {
         }
     }
 
+    /** A transaction's next message may have been held up on its way, but follows the last reply, unless it came before that. */
+    private long earliestSending() {
+        long arrived = wire.arrivedNanos();
+        return transaction.state() == Transaction.State.OPEN
+                ? arrived - Math.clamp(arrived - repliedNanos, 0, LONGEST_DOUBT_NANOS)
+                : arrived;
+    }
+
     private void greet(long key) throws IOException {
         wire.send('R', out -> out.writeInt(0));
         for (Settings.Setting setting : Settings.REPORTED)
@@ -108,6 +121,7 @@ final class ClientSession {
 
     private void ready() throws IOException {
         if (transaction.state() == Transaction.State.IMPLICIT) portals.clear();
+        repliedNanos = System.nanoTime();
         wire.send('Z', out -> out.write(transaction.state().letter));
         wire.flush();
     }

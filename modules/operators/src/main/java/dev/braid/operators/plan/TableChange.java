@@ -8,14 +8,11 @@ public sealed interface TableChange {
     record Insert(Rows rows) implements TableChange {}
 
     /**
-     * Inserts a backup's rows into a table that has none.
+     * Inserts a backup's rows into a table that has none. Otherwise its count is minus the number of them that the table lacks.
      *
      * @param continues whether they follow rows that the table is known to have. It must then just have none of their keys.
      */
     record Fill(Rows rows, boolean continues) implements TableChange {}
-
-    /** Changes nothing, and counts those of the rows that the table doesn't have with the same values. */
-    record Compare(Rows rows) implements TableChange {}
 
     /** @param selection gives the rows to delete, as the table's own plan gives all */
     record Delete(QueryPlan selection) implements TableChange {}

@@ -23,8 +23,8 @@ public record TableDefinition(
     }
 
     /**
-     * What decides between the changes of one key. The highest number counts, and then the least writer and step. A deletion by a condition has those of
-     * the row that it deletes, and comes first because it is not live.
+     * What decides between the changes of one key. The highest number counts, and then the least writer and step. Of two that have the same, as up to release 0.6 a deletion and
+     * its row had, the one that is not live counts.
      */
     public static final List<Field> ORDER = List.of(
             new Field("#number", Type.BIGINT, false),
@@ -45,6 +45,10 @@ public record TableDefinition(
     /** The least number of a change that is made in a window. */
     public static long firstNumber(long window) {
         return window << WINDOW_SHIFT;
+    }
+
+    public static long windowOf(long number) {
+        return number >> WINDOW_SHIFT;
     }
 
     /** What plans call a table's stream. No name in SQL can begin so. */
@@ -84,9 +88,18 @@ public record TableDefinition(
         return plan.tenantIndex().stream().anyMatch(key::contains);
     }
 
-    /** Whether a tenant could insert a key that someone else has. */
+    /** Whether a tenant could insert a key that someone else has. Only a backup, a cluster file or an earlier release makes such a table. */
     public boolean hasContestedKeys() {
         return tenantColumn() != null && tenantAccess == TenantAccess.CHANGE && !hasTenantInKey();
+    }
+
+    /** Null if they can. */
+    public @Nullable String whyTenantsCannotChange() {
+        if (tenantAccess == TenantAccess.READ) return "tenants may only read it";
+        return hasTenantInKey()
+                ? null
+                : "tenants may only read it until an admin makes it again with " + tenantColumn()
+                        + " in its primary key";
     }
 
     public Schema changes() {

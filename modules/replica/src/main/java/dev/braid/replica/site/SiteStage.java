@@ -47,6 +47,7 @@ final class SiteStage {
     final Track old;
 
     private final String site;
+    private final boolean isOnlyTrio;
     private final Partition partition;
     private final QueryCode code;
     private final MissedReads missed;
@@ -75,6 +76,10 @@ final class SiteStage {
             Runnable idle,
             Consumer<Failure> failed) {
         this.site = site.name();
+        isOnlyTrio = site.trios().stream()
+                        .filter(trio -> query.trios().contains(trio.name()))
+                        .count()
+                <= 1;
         this.partition = partition;
         this.code = code;
         this.missed = missed;
@@ -241,7 +246,7 @@ final class SiteStage {
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();
-            Coverage coverage = Coverage.of(site, partition.zone(), stream, sealed);
+            Coverage coverage = Coverage.of(site, partition.zone(), stream, sealed, isOnlyTrio);
             return IntStream.range(0, ranges.size())
                     .<Supplier<byte[]>>mapToObj(range ->
                             () -> FrameEnvelope.ofPart(coverage, rows.get(range).get(), lateParts, range)
