@@ -27,13 +27,14 @@ This deleted `TakeOver`, `SavedRows`, `Bookmark` and the files of refused batche
 - The empty batch must be the same whoever sends it, or an earlier question passes for the rows. Its bytes depend on the number of columns, so the label has that.
 - The question must come before the source covers any time. A successor with the same name could otherwise overlap the span itself. So the agent joins the group before it opens its writer.
 - An agent whose own batch gets 409 says so in the label before it exits. Its rival may be another sender with that name.
-- Mirrored offsets are refused, not followed, since MirrorMaker may translate an offset to an earlier one. The cluster's id tells a mirror from a topic that was made again.
+- Mirrored offsets are refused, not followed, since MirrorMaker may translate an offset to an earlier one.
 
 ## What failed
 
 - The first draft read the offsets through the consumer. After a topic was made again, it hung for good: the consumer noted the old topic's leader epoch, and took all newer metadata for stale. The admin client reads them now.
 - It also left new partitions to Kafka's rebalance. A static member that joined just as one was added kept the old assignment, and never noticed. The agent now compares the count at each poll.
 - A fenced agent's commit can fail like that of one that has timed out, so it joined again and took the group back. A run now takes the group from another agent only at its start. `KafkaInputTest` found all three.
+- It told a mirror from a topic that was made again by the cluster's id, and read the latter whole. The tester's script then saved ten records twice: its two brokers have one id, as any do that come from one recipe. That was one more guess. Offsets of another topic are always refused now.
 
 ## Costs
 

@@ -9,10 +9,17 @@ counts = []
 flow = spawn(lambda: counts.append(int(topic.step("flow").split()[-1])))
 topic.await_saved(0, agent)
 time.sleep(2.4)
+offset = lambda: int(re.search(r"offset=(\d+)", topic.step("offsets"))[1])
+for _ in range(10):  # until it stands between a receipt and the next commit
+    agent.send_signal(signal.SIGCONT)
+    time.sleep(random.uniform(0.5, 1))
+    agent.send_signal(signal.SIGSTOP)
+    if offset() < len(topic.saved()):
+        break
 kill(agent)
 open("enough", "w").close()
 flow.join()
-before, committed = len(topic.saved()), int(re.search(r"offset=(\d+)", topic.step("offsets"))[1])
+before, committed = len(topic.saved()), offset()
 need(before > committed, "the agent was killed just after a commit")
 expected = 300 + (counts[0] - before if CONTROL else 0)
 if "--compacted" in sys.argv:

@@ -9,7 +9,7 @@ def scenario(c):
     need(len(lent) == 2 and "ams-4" not in lent, f"fra borrows {lent}")
     to = ",".join(f"http://127.0.0.1:{c.ports[n]}" for n in ["fra-1", *lent])
     os.environ["BRAID_TOKEN"] = c.token
-    agent = lambda: c.command("agent", "--format", "jsonl", "--stream", "measurements", "--spool", "spool", "--to", to, text='{"target": "192.0.2.7"}\n').returncode
+    agent = lambda: c.command("agent", "--format", "jsonl", "--stream", "measurements", "--spool", "spool", "--site", "fra", "--to", to, text='{"target": "192.0.2.7"}\n').returncode
     need(agent() == 0, "the agent fails at first")
     if not CONTROL:
         c.command("nodes", "replace", lent[0], "--with", "ams-4")

@@ -72,7 +72,9 @@ final class FpingRounds {
 
     private @Nullable Void ping(Format.Sink sink) throws IOException, InterruptedException {
         int gapMillis = Math.clamp(periodMillis / 2 / targets.size(), 1, 10);
-        Process fping = new ProcessBuilder("fping", "-A", "-D", "-C1", "-t" + TIMEOUT_MILLIS, "-i" + gapMillis)
+        // Out of reach of Ctrl-C, at which it would list the pings that are on their way as lost.
+        Process fping = new ProcessBuilder(
+                        "setsid", "fping", "-A", "-D", "-C1", "-t" + TIMEOUT_MILLIS, "-i" + gapMillis)
                 .redirectErrorStream(true)
                 .start();
         try {
@@ -82,7 +84,7 @@ final class FpingRounds {
                 // Its output says why it has ended.
             }
             TextInput.read("fping", fping.getInputStream(), format, sink);
-            // 1 is for a target that didn't answer. A signal to the agent's whole group ends it too.
+            // 1 is for a target that didn't answer. A service manager's signal may end it with the agent.
             int status = fping.waitFor();
             if (status > 1 && status < 128) throw new IOException("fping failed with the status " + status);
             return null;

@@ -30,10 +30,10 @@ record SpoolDirectories(Path root, String stream, String source, List<URI> nodes
 
     private static final String LOCK = ".lock";
 
-    /** The site that these very addresses have shown to an earlier run, of any source. */
+    /** The site that these very addresses have shown to an earlier run. A single one may be a proxy's, and lead another source elsewhere. */
     @Nullable
     String rememberedSite() throws IOException {
-        List<String> shown = spools("").values().stream()
+        List<String> shown = spools(nodes.size() > 1 ? "" : prefix()).values().stream()
                 .filter(kept -> kept.isPlaced() && !kept.wasGiven() && kept.has(nodes))
                 .map(SpoolSite::site)
                 .distinct()

@@ -123,8 +123,11 @@ class KafkaInputTest {
                     .get();
             remakeTopicWhilePaused(agent);
             assertThat(agent.waitFor()).isEqualTo(2);
-            // As from a commit that was on its way.
+            // As from a commit that was on its way, or from a mirror.
             admin.alterConsumerGroupOffsets("braid", old).all().get();
+            assertThat(agent("there").waitFor()).isEqualTo(2);
+            assertThat(directory.resolve("there.log")).content().contains("mirrored or made again");
+            admin.deleteConsumerGroups(List.of("braid")).all().get();
             agent = agent("there");
             awaitSaved(agent);
             try (var _ = producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {

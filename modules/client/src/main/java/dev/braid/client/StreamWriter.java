@@ -30,7 +30,7 @@ public final class StreamWriter implements AutoCloseable {
 
     private static final long MAX_SPOOL_BYTES = 1L << 30;
 
-    /** Further late rows wait in their input. So many files leave within the time that {@link #close} allows. */
+    /** Further late rows wait in their input. */
     private static final int MOST_CARRIED_FILES = 500;
 
     /** A site accepts no batch that ends further ahead of its clock, so none of those can be overlapped. */
@@ -311,7 +311,7 @@ public final class StreamWriter implements AutoCloseable {
         await(() -> spoolSender.awaitedUntil() >= start || failure() != null || closed, JOINING_PATIENCE);
     }
 
-    /** Tells the site that this source has stopped, and waits up to 30 s for the receipts. It throws if some are missing. */
+    /** Tells the site that this source has stopped, and waits 30 s for the receipts, or while late rows are leaving. It throws if some are missing. */
     @Override
     public void close() throws IOException {
         synchronized (this) {
@@ -324,7 +324,10 @@ public final class StreamWriter implements AutoCloseable {
                 pause();
             } finally {
                 // Even if the disk is full, since only that frees it.
-                await(() -> spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
+                for (int left = Integer.MAX_VALUE; spool.backlog.carriedCount() < left; ) {
+                    left = spool.backlog.carriedCount();
+                    await(() -> spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
+                }
             }
         } finally {
             cutter.shutdownNow();

@@ -20,7 +20,8 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
                 spooled != null && isOwn ? spooled.reader() : UUID.randomUUID().toString();
         String reset = "kafka-consumer-groups --reset-offsets --group " + options.group + " --topic " + options.topic;
         if (!chosen.topicId().isEmpty() && !chosen.topicId().equals(topicId)) {
-            if (chosen.isIn(cluster) || (!hasOffsets && options.fromBeginning))
+            // Kafka deletes a topic's offsets with it, and a mirror copies them.
+            if (!hasOffsets && (chosen.isIn(cluster) || options.fromBeginning))
                 return new StartingPoint(
                         new Checkpoint(topicId, reader, Checkpoint.STOPPED, null, Map.of(), Map.of()), reader, false);
             throw new MalformedException("the group " + options.group + " last read another topic of the name "

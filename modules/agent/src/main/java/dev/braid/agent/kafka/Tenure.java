@@ -2,6 +2,7 @@ package dev.braid.agent.kafka;
 
 import dev.braid.client.Parcel;
 import dev.braid.client.StreamWriter;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +67,7 @@ final class Tenure implements ConsumerRebalanceListener {
         var settings = new Properties();
         settings.putAll(Map.of(
                 "max.poll.records", "50000",
+                "fetch.max.bytes", String.valueOf(8 << 20),
                 "max.partition.fetch.bytes", String.valueOf(4 << 20),
                 // So that a rebalance knows of new partitions, and a successor is noticed soon.
                 "metadata.max.age.ms", "2000",
@@ -92,7 +94,9 @@ final class Tenure implements ConsumerRebalanceListener {
     Checkpoint begin(Set<String> ownMembers) throws IOException, ExecutionException, InterruptedException {
         TopicDescription topic = describe();
         topicId = topic.topicId().toString();
-        cluster = admin.describeCluster().clusterId().get();
+        // Clusters that were set up from one recipe can have equal ids.
+        cluster = Digest.of(admin.describeCluster().clusterId().get() + " " + options.brokers)
+                .toString();
         checkGroupIsOwn(ownMembers);
         try {
             join(topic.partitions().size());

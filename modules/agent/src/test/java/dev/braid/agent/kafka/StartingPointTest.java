@@ -58,6 +58,7 @@ class StartingPointTest {
                 new OffsetAndMetadata(7, "braid STOPPED r 0 mirrored 5:a"),
                 new OffsetAndMetadata(7, "braid READING r 0 id 5:a"),
                 committed(checkpoint("here", "id", "r", 7)),
+                committed(checkpoint("here", "mirrored", "r", 7)),
                 committed(checkpoint("there", "mirrored", "r", 7)));
         for (int draw = 0; draw < 200; draw++) {
             var offsets = new HashMap<Integer, OffsetAndMetadata>();
@@ -80,14 +81,13 @@ class StartingPointTest {
     @Test
     void aTopicThatWasMadeAgainIsReadWholeAndAMirroredOneIsRefused() throws IOException {
         assertThat(start(Map.of()).skipsThePast()).isTrue();
-        StartingPoint start = start(Map.of(0, committed(checkpoint("here", "old", "r", 7))));
+        new SpooledCheckpoint("t", "g", checkpoint("here", "old", "r", 7)).write(spool);
+        StartingPoint start = start(Map.of());
         assertThat(start.checkpoint().partitions()).isEmpty();
         assertThat(start.skipsThePast()).isFalse();
-        new SpooledCheckpoint("t", "g", checkpoint("here", "old", "r", 7)).write(spool);
-        assertThat(start(Map.of()).skipsThePast()).isFalse();
         new SpooledCheckpoint("t", "g", checkpoint("there", "old", "r", 7)).write(spool);
         assertThatThrownBy(() -> start(Map.of())).hasMessageContaining("mirrored");
-        assertThatThrownBy(() -> offsetAfter(committed(checkpoint("there", "old", "r", 7))))
+        assertThatThrownBy(() -> offsetAfter(committed(checkpoint("here", "old", "r", 7))))
                 .hasMessageContaining("mirrored");
     }
 
