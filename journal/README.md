@@ -88,6 +88,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [suspension](suspension.md) | Changing which sites feed a query |
 | [regional-feeds](regional-feeds.md) | Results while a site is lost, and streams that grow |
 | [console-labels](console-labels.md), [console](console.md) | The web console, and what it may claim |
+| [one-login-mark](one-login-mark.md) | How a sign-out reaches every tab with no node to ask |
 | [neighbours](neighbours.md) | Rows from Kafka once each, and typed results in PostgreSQL |
 | [sinks-and-exports](sinks-and-exports.md) | Results to Kafka and PostgreSQL, and rows to files |
 
