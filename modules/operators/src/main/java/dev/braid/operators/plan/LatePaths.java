@@ -156,12 +156,13 @@ public final class LatePaths {
             default -> new Place(stage, latest.input());
         };
         boolean reached = trace(changes.stage(), changes.operator(), use, path);
-        if (path.dropsRows || (!reached && hasRowsOfThisSecond(changes))) droppers.add(table);
+        List<TableBranch> branches = TableBranch.at(plan, stage, table.operator());
+        if (branches.isEmpty() && (path.dropsRows || (!reached && hasRowsOfThisSecond(changes)))) droppers.add(table);
         if (reached) carriers.addAll(path.places);
         if (reached && path.makesFragments) takersOfFragments.add(table);
         if (reached) finalColumns.put(table, path.finalColumns);
         // Trios keep whatever their site stage makes of a late row.
-        for (TableBranch branch : TableBranch.at(plan, stage, table.operator()))
+        for (TableBranch branch : branches)
             carriers.addAll(List.of(
                     table,
                     new Place(branch.siteStage(), operators(branch.siteStage()).size() - 1)));
