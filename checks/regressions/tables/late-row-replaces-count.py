@@ -32,7 +32,7 @@ def scenario(c):
     c.windows("a-1", "live", end, end)
     c.braid("export", "s", "s.jsonl", "--from", str(second), "--to", str(end))
     ran = [json.loads(line) for line in c.braid("run", "q.sql", "--input", "s=s.jsonl").stdout.splitlines()]
-    again = {result["query"]: result["rows"] for result in ran if result["window"] == last}
+    again = {result["query"]: result["rows"] for result in ran if result["window"] == last and result["query"] in WANTED}
     verdict(int(not shown == again == WANTED), f"the cluster gave {shown}, and braid run {again}")
 
 

@@ -113,19 +113,4 @@ public final class Readers {
                     || newest.lineage().firstVersion() > version.id()) return input;
         return null;
     }
-
-    /** The first window from which all the results that a plan reads exist without a gap, and are sure to be kept. */
-    public long keptFrom(Draft draft, QueryPlan plan) {
-        long from = 0;
-        for (String input : plan.queriesRead()) {
-            long first = Query.OPEN;
-            for (Query version : draft.queries.reversed())
-                if (version.name().equals(input) && (first == Query.OPEN || version.endWindow() == first))
-                    first = version.firstWindow();
-            from = Math.max(from, first);
-            if (!state.catalog().queriesRead().contains(input))
-                from = Math.max(from, state.oldestInput(Windows.of(view.millis()), plan.latenessWindows()));
-        }
-        return from;
-    }
 }

@@ -16,6 +16,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
+import dev.braid.control.table.KeptResults;
 import dev.braid.control.table.TableChoice;
 import dev.braid.control.table.TableCreation;
 import dev.braid.frame.StreamDefinition;
@@ -210,7 +211,7 @@ public final class ScriptEditor {
                     name + " has an allowed lateness, so it can't start before window " + waitsFrom
                             + ": the release that saved the earlier rows did not note when late ones came. One-off SQL counts them all");
         oldest = Math.max(oldest, waitsFrom);
-        long results = new Readers(view, state).keptFrom(draft, plan);
+        long results = KeptResults.from(view, state, draft, plan);
         oldest = Math.max(oldest, results);
         // With an allowed lateness it begins that far back, so that it gives windows at once.
         long first = from.orElse(Math.min(Math.max(view.present(plan), oldest), Windows.of(view.millis())));

@@ -10,7 +10,6 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
-import dev.braid.control.lifecycle.Readers;
 import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
@@ -120,7 +119,7 @@ public final class TableChoice {
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. Its input may have to begin sooner than wished. */
     public Outcome to(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
-        long results = new Readers(view, state).keptFrom(draft, planned);
+        long results = KeptResults.from(view, state, draft, planned);
         boolean goesOn =
                 follows != null && follows.stoppedBecause() == null && PlanIdentity.isSame(follows.plan(), planned);
         Outcome outcome = choose(
@@ -289,7 +288,7 @@ public final class TableChoice {
                 .flatMap(latest -> kept.readBy(latest, asked).stream())
                 .filter(table -> !kept.isOwn(table))
                 .mapToLong(Table::firstWindow)
-                .reduce(Math.max(asked, new Readers(view, state).keptFrom(draft, planned)), Math::max);
+                .reduce(Math.max(asked, KeptResults.from(view, state, draft, planned)), Math::max);
         List<TableUse> uses = tablesFor(new Wish(planned, trios, wish), wish);
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory()) return wish;
