@@ -29,6 +29,8 @@ The note was first replaced by a rename, on the loop. That would have stalled a 
 If no such machine is left, a wrong clock and a long power cut are the same history, and the second must recover by itself. So the node takes the system's time, and notes the span as *skipped*.
 `NodeClock.keptFrom` steps over skips, so data is kept longer by the length of a power cut, once. That time is provisional for ten minutes, since machines often reach their time server only after the node has started.
 Without that, a cluster whose hardware clocks had stood still would have needed an operator after every power cut.
+At first no note was written while the time was provisional. An independent tester (a model) rebooted one site again within those ten minutes, on a wrong clock, and it had no anchor for the
+other site's new boots. Such a note is now written, says that it is provisional, and keeps the older anchors too.
 
 A site that sealed ahead in that way is not named in `left_out_sites`. Its seals look like those of a real power cut, whose windows are whole once the probes have sent their backlogs.
 

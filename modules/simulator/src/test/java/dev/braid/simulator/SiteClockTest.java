@@ -76,6 +76,20 @@ class SiteClockTest extends TableScenario {
     }
 
     @Test
+    void soonAfterAPowerCutASiteThatBootsAgainStillTakesItsTimeFromTheOthers() {
+        form(2, 0);
+        world.machines().forEach(Machine::losePower);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(25));
+        atFirstSite(Machine::losePower);
+        atFirstSite(machine -> machine.stepClock(600_000));
+        atFirstSite(Machine::start);
+        world.runFor(Duration.ofSeconds(20));
+        assertSealsArePresent();
+        assertThat(problems()).contains("clock-not-followed");
+    }
+
+    @Test
     void aSiteThatWasWrongFromTheStartFollowsOnceAnotherBearsItOut() {
         form(2, -4000);
         atFirstSite(Machine::mendClock);

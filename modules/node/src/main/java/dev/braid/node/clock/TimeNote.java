@@ -15,7 +15,7 @@ import java.util.OptionalLong;
  * @param millis its time as it wrote this
  * @param anchors its own machine's and its witnesses'. Any of those that stays up can carry the time on.
  */
-record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips) {
+record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips, boolean isProvisional) {
     private static final int VERSION = 1;
 
     /** A machine's uptime, and this node's time at that moment. */
@@ -37,7 +37,7 @@ record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips) {
             anchors.add(new Anchor(new Uptime(in.i64(), in.i64()), in.i64()));
         var skips = new ArrayList<Skip>();
         for (long left = in.varint(); left > 0; left--) skips.add(new Skip(in.i64(), in.i64()));
-        return new TimeNote(millis, anchors, skips);
+        return new TimeNote(millis, anchors, skips, in.bool());
     }
 
     void write(WireWriter out) {
@@ -46,5 +46,6 @@ record TimeNote(long millis, List<Anchor> anchors, List<Skip> skips) {
             out.i64(anchor.uptime.boot()).i64(anchor.uptime.millis()).i64(anchor.millis);
         out.varint(skips.size());
         for (Skip skip : skips) out.i64(skip.fromWindow()).i64(skip.toWindow());
+        out.bool(isProvisional);
     }
 }

@@ -37,7 +37,7 @@ public final class Timekeeper {
     /** Time for a machine that has just booted to reach its time server. */
     private static final long PROVISIONAL_MILLIS = 600_000;
 
-    private static final int MOST_SKIPS = 64;
+    private static final int MOST_SKIPS = 64, MOST_ANCHORS = 24;
 
     private final Platform platform;
     private final Loop loop;
@@ -49,10 +49,11 @@ public final class Timekeeper {
     private final Map<NodeId, Reading> latest = new LinkedHashMap<>();
     private final List<Skip> skips = new ArrayList<>();
 
-    /** The note from before a reboot, while the time is provisional. It stays on disk for as long. */
+    /** The note from before a reboot, while a witness may yet carry its time on. */
     private @Nullable TimeNote uncarried;
 
     private boolean isHeld;
+    private boolean isProvisional;
     private boolean isInCluster;
     private boolean isPolling;
     private boolean isIgnoring;
@@ -65,7 +66,7 @@ public final class Timekeeper {
         loop = platform.loop();
         clock = loop.clock();
         file = new NoteFile(platform.disk());
-        witnesses = new Witnesses(platform, self, messenger, () -> !isHeld || uncarried != null, this::hear);
+        witnesses = new Witnesses(platform, self, messenger, () -> !isHeld || isProvisional, this::hear);
         startedNanos = loop.nanos();
         startedAt = platform.host().uptime();
         if (file.read() instanceof TimeNote note) resume(note);
@@ -87,6 +88,7 @@ public final class Timekeeper {
 
     private void resume(TimeNote note) {
         skips.addAll(note.skips());
+        isProvisional = note.isProvisional();
         shift(0);
         OptionalLong carried = note.carriedTo(platform.host().uptime());
         if (carried.isPresent()) {
@@ -94,6 +96,7 @@ public final class Timekeeper {
             return;
         }
         uncarried = note;
+        isProvisional = true;
         clock.settle(false);
         skip(note.millis() + NOTE_MILLIS, clock.millis());
         shift(0);
@@ -104,16 +107,21 @@ public final class Timekeeper {
         if (clock.ignoredMillis() != 0) allowForSleep();
         if (platform.disk().exists(OPERATORS_WORD)) {
             platform.disk().delete(OPERATORS_WORD);
-            uncarried = null;
+            endProvision();
             leap("an operator has said that it is right");
         }
-        if (millisSince(startedNanos) > PROVISIONAL_MILLIS) uncarried = null;
+        if (millisSince(startedNanos) > PROVISIONAL_MILLIS) endProvision();
         long ignored = clock.ignoredMillis();
         // A millisecond a second is more than two sound clocks ever drift apart.
         if (ignored == 0) shift(Long.signum(clock.leadMillis()));
         else if (!isIgnoring) LOG.warn("This machine's clock has leapt by {} ms, and is not followed", ignored);
         isIgnoring = ignored != 0;
         if (!isPolling && (isIgnoring || millisSince(polledNanos) >= NOTE_MILLIS - Windows.LENGTH_MILLIS)) poll();
+    }
+
+    private void endProvision() {
+        uncarried = null;
+        isProvisional = false;
     }
 
     private void poll() {
@@ -159,9 +167,9 @@ public final class Timekeeper {
     private boolean isBorneOut(long leapMillis) {
         int backing = 0, showing = 0, keeping = 0;
         for (Reading reading : answers()) {
-            if (reading.provisional() && uncarried == null) continue;
+            if (reading.provisional() && !isProvisional) continue;
             long kept = lead(reading, reading.millis()), shown = lead(reading, reading.systemMillis());
-            if (isSmall(kept - leapMillis)) backing++;
+            if (!reading.provisional() && isSmall(kept - leapMillis)) backing++;
             if (isSmall(kept - leapMillis) || isSmall(shown - leapMillis)) showing++;
             else if (reading.provisional() && isSmall(kept)) keeping++;
             if (!reading.provisional() && isSmall(kept)) keeping++;
@@ -179,6 +187,7 @@ public final class Timekeeper {
 
     private void carry(TimeNote note, long leadMillis) {
         uncarried = null;
+        isProvisional = note.isProvisional();
         // The time first, so that no thread sees the wrong one without its skip.
         shift(leadMillis);
         skips.clear();
@@ -205,13 +214,14 @@ public final class Timekeeper {
     }
 
     private void writeNote() {
-        if (uncarried != null) return;
+        if (!clock.isSettled()) return;
         Uptime uptime = platform.host().uptime();
         long now = clock.millis();
         var anchors = new ArrayList<>(List.of(new Anchor(uptime, now)));
         for (Reading reading : latest.values())
             anchors.add(new Anchor(reading.uptime(), now - millisSince(reading.nanos())));
-        file.write(new TimeNote(now, anchors, List.copyOf(skips)));
+        if (uncarried != null) anchors.addAll(uncarried.anchors());
+        file.write(new TimeNote(now, anchors.stream().limit(MOST_ANCHORS).toList(), List.copyOf(skips), isProvisional));
     }
 
     /** How far ahead of this node's time a witness's uptime has carried that of the note. */
