@@ -25,7 +25,7 @@ how long half of the sources have been silent, and how far half are behind.
 | Run | What broke | Outcome |
 | --- | --- | --- |
 | 1 | A heads-up went only to the slow node that had the batch. | We said that it must go to another node. |
-| 2 | It went to one other node, which was slow, and then the next batch went there too. | A sender tells every node that it knows, at least two. |
+| 2 | It went to one other node, which was slow, and then the next batch went there too. | A sender tells at least two. |
 | 3 | One node was cut off from its senders, and the second held the batch for longer than the lease. | Two faults. A holder's veto would only race the first answer, so this is a stated limit. |
 
 It also shows that peers must hear of a slow answer. A receipt can take just under the failover time, and the next batch then needs that time again if the holder dies. 0.6 assumed that peers held a request as long as this member last had.
@@ -55,6 +55,11 @@ Each of these cost a failing test before it was right:
 - We deleted the fetch past a quiet peer as rare. With two members cut from each other, one in a hundred ordinary days then held a window for seconds.
 - Half of the sources "a little overdue" first counted the dead ones. One dead probe of four, and one that was 220 ms late, then restarted the wait for ever.
 - A heads-up went to the shard that the catalog named. Two trios agree on a move before the catalog records it, and seed 32 of `RandomFaultsTest` had a late probe in between.
+
+## Leads
+
+Two suspicions from reading, about `checkIfGone` and a clock that steps back by 400 ms, were about code that no longer exists.
+Two notes said that a lone source's gap got `failover_grace` with no failed node. That is now the rule for a source that declares nothing.
 
 ## What it costs
 

@@ -14,4 +14,6 @@ That is case (b). In case (a) the probe is alive, and its batch lies in a frozen
 was then on time, and a live probe that took all of its declared time got three late windows (`DeclaredFailoverTest.aSourceThatTakesAllOfItsFailoverTimeIsNeverLate`), so we undid that. The site can do nothing. The client could
 declare less, but [then it uploads every batch twice](../busy-site.md#a-longer-failover-time) just when the site is slowest. We didn't try a time between the two.
 
-**Tests.** `checks/regressions/late-rows/known-k7-silent-probe.py`, and `OpenBugsTest.aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate` in `ingest`. Both are expected to fail.
+**Since then,** [closing by lease](../closing-by-lease.md) has made that the price of declaring nothing, and `late-rows/heads-up-buys-time` has replaced its script.
+
+**Tests** then: `known-k7-silent-probe.py`, and `OpenBugsTest.aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate` in `ingest`. Both are expected to fail.

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Of a trio's 21 probes, five die together, most of them in one shard. They may hold a window for `grace`. --control: no shards."""
+"""Of a trio's 21 probes, five die together, most of them in one shard. They may hold a window for their lease. --control: no shards."""
 from rig import *
 
 own_network()
-c = Cluster({"ams": 3}, TOTALS)
+c = Cluster({"ams": 3}, TOTALS.replace("t VARCHAR)", "t VARCHAR) WITH (failover = '100 ms')"))
 c.java += ROOM_FOR_SHARDS
 c.form()
 if not CONTROL: c.flood_until_sharded()

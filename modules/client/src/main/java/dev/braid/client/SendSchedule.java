@@ -209,7 +209,9 @@ public final class SendSchedule<N, B> {
         wakeMillis = Math.min(wakeMillis, nowMillis + headsUps.wakeMillis(oldest.until, wallMillis) - wallMillis);
         if (until == HeadsUps.NONE) return null;
         var others = new ArrayList<>(nodes());
-        if (!oldest.open.isEmpty()) others.remove(oldest.open.getFirst().node());
+        // The next batch may go to a node that was told, and is slow to read both. So at least two are.
+        if (!oldest.open.isEmpty() && others.size() > 2)
+            others.remove(oldest.open.getFirst().node());
         return new HeadsUp<>(others, until, failoverMillis);
     }
 

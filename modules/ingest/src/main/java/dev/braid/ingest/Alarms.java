@@ -172,9 +172,8 @@ final class Alarms {
                     trio,
                     "At " + trio + ", " + named(culprits.undeclared())
                             + " declare no failover time, and have held a window past its deadline in the last 10 minutes.",
-                    "Such a source can hold results for failover_grace whenever a node has failed, or hears no source.",
-                    "Have them try a second node soon, and say so with the header Braid-Failover-Ms or their stream's option failover."
-                            + " Spread the site's sources over all its ingest nodes.");
+                    "Such a source holds results for failover_grace whenever it falls silent.",
+                    "Have them try a second node soon, and say so with the header Braid-Failover-Ms or their stream's option failover.");
     }
 
     private static String named(List<SourceId> sources) {

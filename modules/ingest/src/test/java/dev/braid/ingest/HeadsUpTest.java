@@ -115,6 +115,19 @@ class HeadsUpTest {
     }
 
     @Test
+    void whatALongLeaseAllowedIsNotHeldAgainstAProbeThatHasCaughtUp() {
+        TestSite site = warning(new TestSite(1), 9);
+        Probe probe = site.probes.getFirst().sendHeadsUps(2000);
+        probe.lanes = 32;
+        for (long millis = 200; millis <= 2600; millis += 200)
+            site.run(250).probes.getFirst().queueMillis = millis;
+        site.run(4000).probes.getFirst().queueMillis = 0;
+        site.run(6000).probes.getFirst().queueMillis = 1500;
+        site.run(1500).probes.getFirst().queueMillis = 0;
+        Promises.check(site.run(3000));
+    }
+
+    @Test
     void aNarrowUplinkThatGainsIsWaitedForUntilItHasCaughtUp() {
         TestSite site = warning(new TestSite(1), 9);
         Probe probe = site.addProbe(0, false).sendHeadsUps(2900);

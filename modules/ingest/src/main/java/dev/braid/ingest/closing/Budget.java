@@ -52,13 +52,16 @@ final class Budget {
         long now = availability.nowAt(), grace = source.stream.graceMillis();
         long elapsedMillis = Math.min(now - advancedAt, REFILL_MILLIS);
         long leaseMillis = source.lease.millis(Windows.of(from));
-        if (!isSpent()) spentAt = now;
+        boolean wasSpent = isSpent();
+        if (!wasSpent) spentAt = now;
         advancedAt = now;
         lagMillis = nowMillis - until;
         if (leastLagMillis == UNMEASURED) mayHaveBeenHeldUp = availability.wasTroubledWithin(lagMillis / 2);
         leastLagMillis = Math.min(leastLagMillis, lagMillis);
         mostBehindMillis = leastLagMillis <= grace ? BEHIND_MILLIS : grace;
         mostFarBehindMillis = LEASES * leaseMillis;
+        // The lease shrinks when heads-ups end, and that must not spend what the longer one allowed.
+        if (!wasSpent) farBehindMillis = Math.min(farBehindMillis, mostFarBehindMillis);
 
         long waitedMillis = nowMillis - source.lease.startMillis(Windows.of(from), from);
         if (waitedMillis <= grace) {

@@ -80,7 +80,7 @@ public final class Polls {
             if (!wantsLeases) continue;
             // Declarations are not stored, so a member that has restarted may have missed this one.
             Source source = roster.findOrImagine(id);
-            if (source.triedAt == ReadThrough.NEVER) source.lease.declare(declaredMillis);
+            if (source.triedAt == ReadThrough.NEVER && declaredMillis > 0) source.lease.declare(declaredMillis);
             sources.add(source);
         }
         if (!wantsLeases) {
