@@ -55,6 +55,8 @@ Each of these cost a failing test before it was right:
 - We deleted the fetch past a quiet peer as rare. With two members cut from each other, one in a hundred ordinary days then held a window for seconds.
 - Half of the sources "a little overdue" first counted the dead ones. One dead probe of four, and one that was 220 ms late, then restarted the wait for ever.
 - A heads-up went to the shard that the catalog named. Two trios agree on a move before the catalog records it, and seed 32 of `RandomFaultsTest` had a late probe in between.
+- We measured a newcomer's lag where its gapless coverage ended. One that took the nodes in turn beside a failed one then passed for a slow clock, in a seed of the simulator. Its newest batch now counts, and one that is under 2 s behind has a lease to spend.
+- The budget first counted a heads-up three times: in the lag that is free, and in both leases. An independent tester (a model) held a window for 19 s, with heads-ups and batches of 1 ms.
 
 ## Leads
 

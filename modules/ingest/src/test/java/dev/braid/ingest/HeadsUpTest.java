@@ -115,16 +115,21 @@ class HeadsUpTest {
     }
 
     @Test
-    void whatALongLeaseAllowedIsNotHeldAgainstAProbeThatHasCaughtUp() {
+    void norDoTheyAddMoreToTheWaitForASourceThatCreepsOn() {
+        assertThat(waitForCreeping(true) - waitForCreeping(false)).isBetween(4000L, 5100L);
+    }
+
+    private static long waitForCreeping(boolean asks) {
         TestSite site = warning(new TestSite(1), 9);
-        Probe probe = site.probes.getFirst().sendHeadsUps(2000);
-        probe.lanes = 32;
-        for (long millis = 200; millis <= 2600; millis += 200)
-            site.run(250).probes.getFirst().queueMillis = millis;
-        site.run(4000).probes.getFirst().queueMillis = 0;
-        site.run(6000).probes.getFirst().queueMillis = 1500;
-        site.run(1500).probes.getFirst().queueMillis = 0;
-        Promises.check(site.run(3000));
+        site.declaredMillis = 1;
+        long until = site.world.millis(), window = site.window();
+        for (int turn = 0; turn < 150; turn++) {
+            long from = until;
+            until += turn < 20 ? 200 : 1;
+            site.run(200).send(0, TestSite.STREAM, TestSite.batch("a", from, until, false, 0), _ -> {});
+            if (asks) site.sendHeadsUp(0, "a", site.world.millis(), Ingest.MOST_FAILOVER_MILLIS);
+        }
+        return site.worstDelayMillis(window);
     }
 
     @Test

@@ -31,6 +31,21 @@ class MovingProbesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIsOneThatStartsBesideANodeThatIsCutOffForSomeSeconds(boolean takesTurns) {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(6, false);
+        site.run(13_000).cutFromClients(0);
+        Probe probe = site.addProbe(0, false);
+        probe.hedgeMillis = 1000;
+        probe.lanes = 8;
+        probe.takesTurns = takesTurns;
+        probe.returnsHome = true;
+        site.run(8000).heal();
+        assertThat(site.run(3000).probes.getLast().lateWindows()).isEmpty();
+    }
+
     @Test
     void aProbeThatAnIsolatedMemberRefusedIsWaitedForOnceThatIsBack() {
         for (long lengthMillis = 1200; lengthMillis < 3000; lengthMillis += 90) {

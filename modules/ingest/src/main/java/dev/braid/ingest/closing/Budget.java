@@ -5,7 +5,7 @@ import dev.braid.wire.Windows;
 /**
  * The time for which a source may stay behind by its own doing. A slow clock or a narrow uplink renews its lease with every batch, and
  * would otherwise hold windows for ever. It may be behind for half a minute, and further behind than its lease for two leases. A minute at
- * the present earns that back. A source that has never been there has only its grace.
+ * the present earns that back. A source that has never been there has one lease, or only its grace if it would make every window late.
  */
 final class Budget {
     private static final long BEHIND_MILLIS = 30_000, LEASES = 2, REFILL_MILLIS = 60_000;
@@ -47,6 +47,12 @@ final class Budget {
         leastLagMillis = UNMEASURED;
     }
 
+    /** Its newest batch has come so long after its end. */
+    void measure(long millis) {
+        if (leastLagMillis == UNMEASURED) mayHaveBeenHeldUp = availability.wasTroubledWithin(millis / 2);
+        leastLagMillis = Math.min(leastLagMillis, millis);
+    }
+
     /** The source's gapless coverage has grown from one time to another. */
     void advance(long from, long until, long nowMillis) {
         long now = availability.nowAt(), grace = source.stream.graceMillis();
@@ -56,11 +62,10 @@ final class Budget {
         if (!wasSpent) spentAt = now;
         advancedAt = now;
         lagMillis = nowMillis - until;
-        if (leastLagMillis == UNMEASURED) mayHaveBeenHeldUp = availability.wasTroubledWithin(lagMillis / 2);
-        leastLagMillis = Math.min(leastLagMillis, lagMillis);
-        mostBehindMillis = leastLagMillis <= grace ? BEHIND_MILLIS : grace;
-        mostFarBehindMillis = LEASES * leaseMillis;
-        // The lease shrinks when heads-ups end, and that must not spend what the longer one allowed.
+        if (leastLagMillis <= grace) mostBehindMillis = BEHIND_MILLIS;
+        else mostBehindMillis = leastLagMillis <= Windows.DEADLINE_MILLIS ? source.lease.millis() : grace;
+        mostFarBehindMillis = LEASES * source.lease.millis();
+        // A source that declares a shorter time must not have spent what the longer one allowed.
         if (!wasSpent) farBehindMillis = Math.min(farBehindMillis, mostFarBehindMillis);
 
         long waitedMillis = nowMillis - source.lease.startMillis(Windows.of(from), from);
@@ -79,7 +84,9 @@ final class Budget {
         long repaidMillis = Math.clamp(GAIN_FACTOR * (bestLagMillis - lagMillis), 0, spentSinceWorstMillis);
         spentSinceWorstMillis -= repaidMillis;
         bestLagMillis = Math.min(bestLagMillis, lagMillis);
-        spend(ownMillis - repaidMillis, Math.clamp(waitedMillis - leaseMillis, 0, ownMillis) - repaidMillis);
+        // A backlog that holds no window must not cost its source the lease that it returns to.
+        long farMillis = source.awaited ? Math.clamp(waitedMillis - leaseMillis, 0, ownMillis) : 0;
+        spend(ownMillis - repaidMillis, farMillis - repaidMillis);
         if (behindMillis == 0) markLag();
     }
 
@@ -101,7 +108,7 @@ final class Budget {
 
     private boolean isOwnDoing(long elapsedMillis, long leaseMillis) {
         long grace = source.stream.graceMillis();
-        boolean mayBeFailingOver = leastLagMillis <= grace
+        boolean mayBeFailingOver = leastLagMillis <= Windows.DEADLINE_MILLIS
                 && availability.nowAt() - availability.peerFailedAt < source.stream.failoverGraceMillis();
         // It would not be awaited after a silence of its own that outlasted its lease.
         return (source.awaited || !isSpent())

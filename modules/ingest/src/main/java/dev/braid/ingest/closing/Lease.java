@@ -62,6 +62,11 @@ final class Lease {
         return declaredMillis == 0 ? longMillis() : shortMillis(window);
     }
 
+    /** The same without any heads-up. */
+    long millis() {
+        return declaredMillis == 0 ? longMillis() : source.stream.graceMillis() + bindingMillis();
+    }
+
     int failoverMillis(long window) {
         return declaredMillis == 0 ? Ingest.MOST_FAILOVER_MILLIS : Math.max(bindingMillis(), askedMillis(window));
     }

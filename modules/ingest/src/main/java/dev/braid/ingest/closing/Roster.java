@@ -507,6 +507,7 @@ public final class Roster {
             if (Windows.of(batch.from()) == source.lapsedInWindow && Windows.of(batch.until()) > source.lapsedInWindow)
                 source.habits.lapsed(availability.nowAt());
         }
+        if (taker != UNKNOWN) source.budget.measure(lagMillis);
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);
         source.sendsHere = taker == SELF;
