@@ -2,7 +2,7 @@
 """drawn-questions.py [QUESTIONS [SEED]]: asks a running cluster and a real PostgreSQL the same questions about the same rows, through libpq.
 
 Each answer must have PostgreSQL's names, types and rows, or be refused. Half of the questions are ordinary (see ordinary.py), and read everyday rows: in a table,
-in a query's results, or raw at two sites. Of those that PostgreSQL answers, under 5% may be refused. Besides the drawn ones, each entry of Braid's list of
+in a query's results, or raw at two sites. Of those that PostgreSQL answers, under 5% may be refused. A few drawn conditions go into a DELETE. Besides, each entry of Braid's list of
 functions must give a value that is compared, and each of written-questions.sql an answer. With KEEP=1, questions.jsonl has every outcome."""
 import sys
 from pathlib import Path
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import rows
-from ordinary import Ordinary
+from ordinary import Ordinary, Question
 from unusual import HERE, TYPES, Unusual, is_aggregate
 from rig import *
 
@@ -36,6 +36,10 @@ OTHERS = f"""
 Answer = collections.namedtuple("Answer", "names types rows error state")
 
 
+def as_json(body):
+    return re.sub(r'("(?:price|share)": )"(.*?)"', r"\1\2", json.dumps(body))
+
+
 def start_braid(tables):
     columns = ", ".join(f"{name} {kind}" for name, kind in rows.COLUMNS.items())
     c = Cluster({"ams": 3, "fra": 3}, "".join(f"CREATE TABLE {name} ({columns}, PRIMARY KEY (id));\n" for name in tables) +
@@ -47,14 +51,13 @@ def start_braid(tables):
     c.save()
     c.form()
     need(Console(c, "ams-1", "kept").flows(), "no windows")
-    as_json = lambda body: re.sub(r'("(?:price|share)": )"(.*?)"', r"\1\2", json.dumps(body))
     for name, content in tables.items():
         c.must(f"tables/{name}/rows", as_json(content), "PUT")
     for half, site in enumerate(("ams", "fra")):
         status, receipt = c.send(c.at[site], as_json({"source": site, "site": site, "rows": tables["plain"][half::2]}), stream="raw")
         need(status == 200, f"the rows got {status} {receipt}")
     need(eventually(lambda: c.must("select", "SELECT count(*) AS n FROM kept")["rows"] == [{"n": len(tables["plain"])}]), "the query lacks rows")
-    return [f"host=127.0.0.1 port={number} user=braid password={c.token}" for number in ports]
+    return c, [f"host=127.0.0.1 port={number} user=braid password={c.token}" for number in ports]
 
 
 def start_postgres(tables):
@@ -74,7 +77,7 @@ def ask(address, sql, in_binary):
         vars(own)[address] = psycopg.connect(address, autocommit=True)
     connection = vars(own)[address].pgconn
     result = connection.exec_params(sql.encode(), [], result_format=1) if in_binary else connection.exec_(sql.encode())
-    if result.status != psycopg.pq.ExecStatus.TUPLES_OK:
+    if result.error_message:
         return Answer([], [], [], result.error_message.decode().split("\n")[0].removeprefix("ERROR:  "), (result.error_field(ord("C")) or b"08").decode())
     places = range(result.nfields)
     return Answer([result.fname(i).decode() for i in places], [{VARCHAR: TEXT}.get(result.ftype(i), result.ftype(i)) for i in places],
@@ -131,6 +134,15 @@ def judge_all(questions):
         tally.update(pool.map(lambda pair: judge(pair[1][0], pair[0], pair[1][1]), enumerate(questions)))
 
 
+def judge_deletion(condition):
+    """It must remove the rows that PostgreSQL finds."""
+    if ask(braid_ports[0], f"DELETE FROM doomed WHERE {condition}", False).error:
+        return "deletion", "refused"
+    outcome = judge("deletion", 1, Question(f"SELECT id FROM doomed /* after deleting where {condition} */", theirs=f"SELECT id FROM doomed WHERE {condition} IS NOT TRUE"))
+    cluster.must("tables/doomed/rows", as_json(tables["doomed"]), "PUT")
+    return outcome
+
+
 def drawn():
     if draw.random() < 0.5:
         return "ordinary", Ordinary(draw, draw.choice(["plain"] * 7 + ["kept", "kept", "raw"])).question()
@@ -147,14 +159,15 @@ def compare_every_entry():
 
 
 draw, own, tally, compared, record = random.Random(SEED), threading.local(), collections.Counter(), set(), open("questions.jsonl", "w", buffering=1)
-tables = {"plain": rows.everyday(draw, 40), "lookup": rows.everyday(draw, 12), "wild": rows.wild(draw, 60)}
+tables = {"plain": rows.everyday(draw, 40), "lookup": rows.everyday(draw, 12), "wild": rows.wild(draw, 60), "doomed": rows.everyday(draw, 30)}
 postgres, others = start_postgres(tables)
-braid_ports, unusual = start_braid(tables), Unusual(draw, others)
+(cluster, braid_ports), unusual = start_braid(tables), Unusual(draw, others)
 questions = [drawn() for _ in range(COUNT)]
 judge_all([("written", question) for question in unusual.by_hand()])
 uncompared = compare_every_entry()
 say("drawing", COUNT, "questions")
 judge_all(questions)
+tally.update(judge_deletion(Ordinary(draw, "doomed").comparison(turn % 2)) for turn in range(10 + COUNT // 50))
 
 for (kind, outcome), count in sorted(tally.items()):
     say(f"{kind:9}{outcome:20}{count:6}")

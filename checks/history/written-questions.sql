@@ -44,3 +44,5 @@ SELECT id FROM plain QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 1 
 SELECT if(up, k, 0.5) AS a, ifnull(k, 9)::DOUBLE AS b, seen + INTERVAL 5 MINUTE AS c FROM plain  -- SELECT CASE WHEN up THEN k ELSE 0.5 END AS a, coalesce(k, 9)::float8 AS b, seen + '5 min' AS c FROM plain
 SELECT range FROM range(2, 9, 3)  -- SELECT generate_series(2::int8, 8, 3) AS range
 SELECT count(*) FROM plain WHERE net LIKE '10.%'  -- SELECT count(*) FROM plain WHERE net::text LIKE '10.%'
+SELECT k, string_agg(DISTINCT tag, ',') FROM plain GROUP BY k
+SELECT id, (SELECT max(n) FROM lookup WHERE k = plain.k AND tag <> note), (SELECT count(*) FROM (SELECT k AS other FROM lookup) l WHERE other = k) FROM plain

@@ -23,6 +23,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
@@ -234,6 +235,37 @@ class PostgresClientsTest {
                                     "1.249")
                             .executeUpdate())
                     .isOne();
+        }
+    }
+
+    @Test
+    void anOffsetCountsOnlyInATypeWithAZoneAndATimeIsNoText() throws Exception {
+        try (Connection client = connect(analyst, "");
+                var statement = client.createStatement()) {
+            statement.execute("""
+            INSERT INTO rules (net, since) VALUES (cidr '1.0.0.0/8', TIMESTAMP '2027-01-05 10:00:00+02'),
+                ('2.0.0.0/8', TIMESTAMP WITH TIME ZONE '2027-01-05 10:00:00+02'), ('3.0.0.0/8', '2027-01-05 10:00:00+02')""");
+            assertThat(ask("SELECT extract(hour FROM since) FROM rules ORDER BY net"))
+                    .containsExactly("10", "8", "8");
+            assertThat(statement.executeUpdate("DELETE FROM rules WHERE since = TIMESTAMP '2027-01-05 08:00:00+02'"))
+                    .isEqualTo(2);
+            assertThatThrownBy(() -> prepare(client, "INSERT INTO notes VALUES (1, ?)", LocalDate.of(2027, 1, 5))
+                            .execute())
+                    .hasMessageContaining("send its text");
+        }
+    }
+
+    @Test
+    void aParameterIsDescribedWhereverItStands() throws Exception {
+        try (Connection client = connect(analyst, "")) {
+            var described = prepare(
+                            client,
+                            "SELECT quantile_cont(share, ?), round(max(price), ?), date_part(?, now() - ? * INTERVAL '1 day')"
+                                    + " FROM rules WHERE net >>= ? AND n <> ALL (?) LIMIT ?")
+                    .getParameterMetaData();
+            var types = new ArrayList<String>();
+            for (int i = 1; i <= described.getParameterCount(); i++) types.add(described.getParameterTypeName(i));
+            assertThat(types).containsExactly("float8", "int4", "text", "float8", "inet", "_int8", "int8");
         }
     }
 

@@ -102,7 +102,12 @@ final class Calls {
             if (role != Role.WINDOW && !EXTREMES.contains(call.name())) expressions.context.noteSum();
         }
         String head = call.isDistinct() && !EXTREMES.contains(call.name()) ? "(DISTINCT " : "(";
-        String tail = tailOf(call);
+        // PostgreSQL sorts to find the distinct values, and people rely on that.
+        boolean sorts = call.name().equals("string_agg")
+                && call.isDistinct()
+                && call.order().isEmpty();
+        String tail =
+                (sorts ? " ORDER BY " + Expressions.term(arguments.getFirst().sql()) : "") + tailOf(call);
         return signature.apply(
                 arguments,
                 inner -> head + inner + tail,

@@ -208,7 +208,8 @@ record ExpressionParser(Tokens in, QueryParser queries) {
         boolean isBare = in.isAt(Kind.NUMBER);
         String text = in.next().text();
         if (isBare || UNITS.stream().anyMatch(unit -> in.isAt(unit) || in.isAt(unit + "s"))) {
-            if (!text.matches("[+-]?\\d+"))
+            // PostgreSQL takes a plural for an alias.
+            if (!text.matches("[+-]?\\d+") || (!isBare && UNITS.stream().noneMatch(in::isAt)))
                 throw Refusal.of("a unit after such an interval", "write it inside, as in INTERVAL '1.5 hours'");
             text += " " + in.label();
         }

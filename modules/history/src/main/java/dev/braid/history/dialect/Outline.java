@@ -29,11 +29,14 @@ final class Outline {
     }
 
     static boolean recurs(With clause) {
-        return clause.mayRecur()
-                && of(clause.query()).stream()
-                        .map(Reading::relation)
-                        .anyMatch(relation ->
-                                relation.schema() == null && relation.name().equals(clause.name()));
+        return clause.mayRecur() && reads(clause, clause.name());
+    }
+
+    static boolean reads(With clause, String name) {
+        return of(clause.query()).stream()
+                .map(Reading::relation)
+                .anyMatch(
+                        relation -> relation.schema() == null && relation.name().equals(name));
     }
 
     /** A SELECT with just those of the conditions that need only the column. Others are taken to hold. */

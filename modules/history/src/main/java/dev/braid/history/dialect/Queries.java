@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.braid.history.dialect.Scope.Column;
 import dev.braid.history.dialect.Tree.*;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -15,7 +16,14 @@ record Queries(Context context, @Nullable Scope outer) {
     Rows of(Query query) {
         Context inner = context;
         var with = new StringJoiner(", ", "WITH RECURSIVE ", " ").setEmptyValue("");
-        for (With clause : query.with()) {
+        var later = new ArrayDeque<>(query.with());
+        while (later.poll() instanceof With clause) {
+            if (later.stream()
+                    .anyMatch(next -> next.name().equals(clause.name())
+                            || (clause.mayRecur() && Outline.reads(clause, next.name()))))
+                throw Refusal.of(
+                        "a WITH clause that names a later one",
+                        "put " + clause.name() + " after that, under a name of its own");
             var named = new Queries(inner, outer).named(clause);
             with.add(named.sqlName() + " AS (" + named.rows().sql() + ")");
             inner = inner.with(clause.name(), named);

@@ -1,5 +1,6 @@
 package dev.braid.history.dialect;
 
+import dev.braid.history.job.Unanswered;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,33 +41,33 @@ final class Scope {
         return outer == null ? 0 : outer.uses + outer.outerUses();
     }
 
-    /** A script's names keep their capitals and match in any case, so that is tried if PostgreSQL's rule finds none. */
+    /** A script's names keep their capitals and match in any case, so that is tried where PostgreSQL's rule finds none. */
     @Nullable
     Column find(@Nullable String table, String name) {
-        return find(table, name, name::equals) instanceof Column column
-                ? column
-                : find(table, name, name::equalsIgnoreCase);
-    }
-
-    private @Nullable Column find(@Nullable String table, String name, Predicate<String> matches) {
-        for (Scope scope = this; scope != null; scope = scope.outer) {
-            List<Column> columns = table == null ? scope.source.columns : scope.ownColumnsOf(table);
-            if (columns == null) continue;
-            if (only(columns, name, matches) instanceof Column column) {
-                scope.uses++;
-                return column;
+        List<Column> columns = table == null ? source.columns : ownColumnsOf(table);
+        if (columns == null) return outer == null ? null : outer.find(table, name);
+        Column column = only(columns, name, name::equals);
+        if (column == null) {
+            column = only(columns, name, name::equalsIgnoreCase);
+            if (table == null && outer != null && outer.find(null, name) instanceof Column further) {
+                if (column != null) throw ambiguous(name);
+                return further;
             }
-            if (table != null) return null;
         }
-        return null;
+        if (column != null) uses++;
+        return column;
     }
 
-    static @Nullable Column only(List<Column> columns, String name, Predicate<String> matches) {
+    private static Unanswered ambiguous(String name) {
+        return Refusal.mistake("the column " + name + " is ambiguous; write its table before it");
+    }
+
+    private static @Nullable Column only(List<Column> columns, String name, Predicate<String> matches) {
         var found = new ArrayList<>(columns);
         found.removeIf(column -> !matches.test(column.name));
         // A hidden column never takes a name from another.
         if (found.stream().anyMatch(column -> !column.isHidden)) found.removeIf(Column::isHidden);
-        if (found.size() > 1) throw Refusal.mistake("the column " + name + " is ambiguous; write its table before it");
+        if (found.size() > 1) throw ambiguous(name);
         return found.isEmpty() ? null : found.getFirst();
     }
 

@@ -100,8 +100,12 @@ final class Selects {
             }
         else for (Expression term : select.groups()) terms.add(group(term, keys, true));
         for (Value key : keys) if (key.type().hasSpellings() && !key.isConstant()) expressions.looseKeys.add(key.sql());
-        if (!expressions.looseKeys.isEmpty() && select.groups().stream().anyMatch(Selects::isSets))
-            throw Refusal.of("grouping sets of intervals, or of numerics whose places differ", "round them");
+        // Such keys would not be null in the rows of the sets that lack them.
+        if (select.groups().stream().anyMatch(Selects::isSets)
+                && keys.stream().anyMatch(key -> key.isConstant() || key.type().hasSpellings()))
+            throw Refusal.of(
+                    "grouping sets of constants, intervals, or numerics whose places differ",
+                    "round them, or compute them in a subquery");
         return terms.isEmpty() ? "" : " GROUP BY " + String.join(", ", terms);
     }
 

@@ -141,8 +141,7 @@ record Signature(Role role, boolean isBeyond, List<String> parameters, String re
 
     private static Value converted(String parameter, Value argument) {
         if (parameter.startsWith("'")) {
-            var _ = Casts.known(argument);
-            return new Value(SqlType.UNKNOWN, parameter);
+            return new Value(Casts.known(argument).type(), parameter);
         }
         if (parameter.equals("any")) return argument;
         if (parameter.equals("other")) return Casts.known(argument);

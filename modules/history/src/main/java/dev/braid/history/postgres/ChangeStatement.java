@@ -9,10 +9,12 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class ChangeStatement {
     private static final Pattern CAST = Pattern.compile(
             ": : ([a-z][a-z0-9]*(?: precision| varying| with(?:out)? time zone)?) (?:\\( (\\d{1,4}) (?:, (\\d{1,2}) )?\\) )?(\\[ ] )?");
+    private static final Set<ClientType> SPELLED_OTHERWISE = EnumSet.of(
+            ClientType.BOOL,
+            ClientType.FLOAT4,
+            ClientType.FLOAT8,
+            ClientType.DATE,
+            ClientType.TIMESTAMP,
+            ClientType.TIMESTAMPTZ);
     private static final int MOST_CAST_WORDS = 12;
     private static final List<String> COMPARING = List.of("=", "<", ">", "!");
 
@@ -147,6 +156,11 @@ final class ChangeStatement {
             value = given.castTo(named.oid);
             from = named.end;
         }
+        if (valuesAt >= 0
+                && oidOf(insertedInto(from)) == ClientType.TEXT.oid
+                && value.text() != null
+                && SPELLED_OTHERWISE.contains(ClientType.of(value.oid())))
+            throw new Unanswered(Cause.UNSUPPORTED, "a text column takes no time, boolean or float; send its text");
         String constant;
         if (value.isArray() && quantifierOf(at, end) >= 0) {
             from = quantifierOf(at, end++);
@@ -183,13 +197,12 @@ final class ChangeStatement {
         throw new Unanswered(Cause.UNSUPPORTED, "a cast may not cut a value short here");
     }
 
-    /** The type of a time that is named before its text. Its {@code end} is where that name begins. */
+    /** A type that is named before its text. Its {@code end} is where that name begins. */
     private @Nullable Cast typeBefore(int at) {
         for (int start : List.of(at - 1, at - 4))
             if (start >= 0
                     && ClientType.named(String.join(" ", words.subList(start, at))) instanceof ClientType type
-                    && (type == ClientType.TIMESTAMP || type == ClientType.TIMESTAMPTZ))
-                return new Cast(type.oid, null, 0, start);
+                    && type != ClientType.INTERVAL) return new Cast(type.oid, null, 0, start);
         return null;
     }
 

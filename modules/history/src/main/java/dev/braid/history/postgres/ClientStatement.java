@@ -155,7 +155,8 @@ record ClientStatement(List<String> tokens) {
                 at++;
             } else if (spells(at, "collate", BLANK, "pg_catalog", ".", "default")) at += 5;
             else if (spells(at, "pg_catalog", ".")) at += 2;
-            else if (OBJECT_TYPES.contains(tokens.get(at))) {
+            else if (OBJECT_TYPES.contains(tokens.get(at))
+                    && (spells(at - 1, ":") || spells(at - 2, "pg_catalog") || spells(at - 2, "as"))) {
                 sql.append("text");
                 at++;
             } else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {

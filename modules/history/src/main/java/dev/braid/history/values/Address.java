@@ -4,15 +4,17 @@ import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** An {@code inet} or {@code cidr}: an address, with the length of its network. An IPv4 address in IPv6 form is read as IPv4. */
 public record Address(Net host, int length) {
     private static final int MAPPING_BITS = 96;
+    private static final Pattern LENGTH = Pattern.compile("0|[1-9][0-9]{0,2}");
 
     public static Address read(String text) {
         int slash = text.indexOf('/');
         Net host = NetText.address(slash < 0 ? text : text.substring(0, slash));
-        if (slash >= 0 && !text.substring(slash + 1).matches("0|[1-9][0-9]{0,2}"))
+        if (slash >= 0 && !LENGTH.matcher(text.substring(slash + 1)).matches())
             throw new IllegalArgumentException(text);
         int length = slash < 0 ? host.length() : Integer.parseInt(text.substring(slash + 1));
         Net unmapped = host.unmapped();
