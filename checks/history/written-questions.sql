@@ -46,3 +46,4 @@ SELECT range FROM range(2, 9, 3)  -- SELECT generate_series(2::int8, 8, 3) AS ra
 SELECT count(*) FROM plain WHERE net LIKE '10.%'  -- SELECT count(*) FROM plain WHERE net::text LIKE '10.%'
 SELECT k, string_agg(DISTINCT tag, ',') FROM plain GROUP BY k
 SELECT id, (SELECT max(n) FROM lookup WHERE k = plain.k AND tag <> note), (SELECT count(*) FROM (SELECT k AS other FROM lookup) l WHERE other = k) FROM plain
+SELECT id, 200::int2 * 1000, coalesce(price, '10'::numeric) FROM wild WHERE d = ANY (ARRAY['NaN'::float, 0.1, 0.5])

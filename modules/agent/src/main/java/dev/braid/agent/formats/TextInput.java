@@ -12,7 +12,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** Feeds a format from bytes that should be UTF-8. */
@@ -25,7 +24,7 @@ public final class TextInput {
     public static void read(String name, InputStream bytes, Format format, Format.Sink sink) throws IOException {
         CharsetDecoder decoder = decoder(sink);
         try (var text = new BufferedReader(
-                new InputStreamReader(name.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, decoder))) {
+                new InputStreamReader(name.endsWith(".gz") ? new WholeGzip(bytes) : bytes, decoder))) {
             read(text, format, sink);
         } catch (CharacterCodingException e) {
             throw new MalformedException(

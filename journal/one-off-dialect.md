@@ -1,0 +1,58 @@
+# One-off SQL as PostgreSQL answers it
+
+Questions went to DuckDB nearly as they were written, with a few patches on their text, and each tester found new differences: a loss of 0.75% was 0, `0.005` beside a sum became `0.01`,
+and a `SELECT` found no row where a `DELETE` removed two. The rule is now that an answer equals PostgreSQL's on the same rows, or is refused.
+
+## Where to decide
+
+| Option | Verdict |
+| --- | --- |
+| Check DuckDB's bound plan against a list | This was the plan. But a check can only refuse, and what it would have to refuse is ordinary: every ratio of sums, and every order of addresses. Not built. |
+| That, with rewrites of DuckDB's parse tree | A rewrite needs types, which the tree lacks. The tree has also lost what matters, such as `extract` against `date_part`. Not built. |
+| Calcite, or another library's parser | Its types and precedence would be a third dialect to compare. Not built. |
+| **Parse and type the question ourselves, and write DuckDB's SQL** | Chosen. What isn't in the grammar or in `functions.txt` has no translation, so the list can't be bypassed, and the engine is left no name or cast to choose. |
+
+It costs about 3,500 lines, and removes about 600: the probes for parameters' types, most patches on the text, and the divider's cases for aliases, stars and dotted calls.
+The divider and the check for gaps still work on DuckDB's tree, now of the translation. Questions about the catalog stay DuckDB's, since drivers use so much syntax there and no server has the same rows.
+
+## Numerics
+
+PostgreSQL gives a quotient a number of places that depends on the values. As a double, it would be wrong at a threshold such as `>= 0.005`, and when a half is rounded. No one `DECIMAL` holds both 1/100,000 and a sum of 10^18.
+So a numeric whose values share a scale is a `DECIMAL(38, s)`, and any other is text, with arithmetic in Java. That text is summed natively in three parts, so its sums still run at the sites.
+
+A call into Java took about 0.8 µs a row with text and 0.2 µs with doubles, against 5 ns for the engine's own product, on a busy machine. So floats stay native, and the `floor(extract(epoch …) / N)` of every Grafana panel has a native path.
+Addresses stay text, so an equality still skips files, but their order and containment call Java for each row. That is slower than ordering text was. The benchmarks of history were not run again.
+
+## Wrong guesses
+
+- The first checks in macros called DuckDB's `error()`. It is volatile, so windows' keys and quantiles refused it: 12 of 253 ordinary questions. They now call a Java function that throws.
+- `family(NULL)` gave 4, `hash(NULL)` a number, and `date_part('epoch', interval)` differed in its last bit. The generator found each.
+- It also blamed Braid for `-0`, which Braid never stores, and for `arg_min`, whose stand-in in PostgreSQL relied on the order of rows. Both were the generator's faults.
+
+## The generator
+
+`checks/history/drawn-questions.py` asks six real nodes and PostgreSQL 15 through libpq, and compares names, types and values. `ordinary.py` was written before any question ran, and no form has left it since.
+Its author had just written the list, though, so it says little about what other people will miss. The other class draws from all that PostgreSQL has for these types.
+
+RESULTS
+
+At 7e0386d6, of 447 questions 213 differed, most of them first in a column's name or type, and 62 of 191 ordinary ones were refused.
+
+## Windows that were cut or partial
+
+Files had the notes all along. But a window with no rows has no line in Parquet, so partial spans also come from the catalog, for as long as it has their version.
+The stored `more_rows` was the sum over all tenants. Refusing on that would have let one tenant stop another's sums, so each row now stores its own tenant's. Files of 0.6 have the sum, and err towards refusing.
+
+## Leads
+
+| Lead | Outcome |
+| --- | --- |
+| Parameters of `quantile_cont`, `round`, `date_part` and `$1 * INTERVAL` were described wrongly; a `smallint` overflowed; `<> ALL` of a null array; NaN in an array; `'10'::numeric` | Ended by the translation, and tested |
+| A date gained a time in a text column | Refused |
+| Joined gzip files that were cut in a header loaded as whole | Refused: the file must end with its last part's size |
+| `COUNT(*)` beside `MAX(window_end)` is 0 between tumbling windows | Not wrong: those seconds have no rows, as the manual says |
+
+## Left open
+
+Files hold `VARCHAR`, `INET` and `CIDR` alike. A result's column that changes among them is text while the catalog has both versions. After that its old values are taken for the new type:
+one that is no address fails when it is shown or ordered, but an equality passes over it.
