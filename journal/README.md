@@ -156,6 +156,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |
 | [postgres-port](postgres-port.md) | Transactions, settings and parameter types at the PostgreSQL port |
+| [one-off-dialect](one-off-dialect.md) | Translating PostgreSQL's SQL for DuckDB, and comparing the answers |
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [answers](answers.md) | How an answer proves what it covers |
 | [upgrade-step](upgrade-step.md) | One step that converts old data and plans every query again, so that nodes know one format |

@@ -12,7 +12,7 @@ and a `SELECT` found no row where a `DELETE` removed two. The rule is now that a
 | Calcite, or another library's parser | Its types and precedence would be a third dialect to compare. Not built. |
 | **Parse and type the question ourselves, and write DuckDB's SQL** | Chosen. What isn't in the grammar or in `functions.txt` has no translation, so the list can't be bypassed, and the engine is left no name or cast to choose. |
 
-It costs about 3,500 lines, and removes about 600: the probes for parameters' types, most patches on the text, and the divider's cases for aliases, stars and dotted calls.
+It costs about 4,900 lines, and removes about 600: the probes for parameters' types, most patches on the text, and the divider's cases for aliases, stars and dotted calls.
 The divider and the check for gaps still work on DuckDB's tree, now of the translation. Questions about the catalog stay DuckDB's, since drivers use so much syntax there and no server has the same rows.
 
 ## Numerics
@@ -27,14 +27,20 @@ Addresses stay text, so an equality still skips files, but their order and conta
 
 - The first checks in macros called DuckDB's `error()`. It is volatile, so windows' keys and quantiles refused it: 12 of 253 ordinary questions. They now call a Java function that throws.
 - `family(NULL)` gave 4, `hash(NULL)` a number, and `date_part('epoch', interval)` differed in its last bit. The generator found each.
-- It also blamed Braid for `-0`, which Braid never stores, and for `arg_min`, whose stand-in in PostgreSQL relied on the order of rows. Both were the generator's faults.
+- An independent tester (a model) wrote 1,411 questions by hand. A constant in a `ROLLUP` was not null in its total, and a `ROLLUP` in a lateral subquery failed the engine. The generator draws neither; both are refused now.
+- The generator also blamed Braid for `-0`, which Braid never stores, and for `arg_min`, whose stand-in in PostgreSQL relied on the order of rows. Both were the generator's faults.
 
 ## The generator
 
 `checks/history/drawn-questions.py` asks six real nodes and PostgreSQL 15 through libpq, and compares names, types and values. `ordinary.py` was written before any question ran, and no form has left it since.
 Its author had just written the list, though, so it says little about what other people will miss. The other class draws from all that PostgreSQL has for these types.
 
-RESULTS
+| Questions, seed | Ordinary: equal, refused | Others: equal, refused | Both refuse | Only Braid answers | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| 6,000, 101 | 2,957, 11 | 2,199, 220 | 601 | 12 | 0 |
+
+The ordinary refusals were all `EXCEPT` or `INTERSECT` of numerics with different places, or of intervals. Only Braid answers where a float underflows or PostgreSQL's own steps overflow, a time is before 4713 BC,
+a failing value isn't needed, or PostgreSQL finds no function for the types. Of 400 drawn conditions in a `DELETE`, 237 removed PostgreSQL's rows, and the rest were refused.
 
 At 7e0386d6, of 447 questions 213 differed, most of them first in a column's name or type, and 62 of 191 ordinary ones were refused.
 

@@ -107,6 +107,19 @@ class AskingTest {
     }
 
     @Test
+    void whatTheEngineWouldAnswerOtherwiseThanPostgresIsRefused() {
+        cluster.start("a");
+        for (String sql : List.of(
+                "SELECT 'all', count(*) FROM pings GROUP BY ROLLUP (1)",
+                "FROM range(3), LATERAL (SELECT count(*) FROM pings WHERE n = range GROUP BY ROLLUP (b)) x",
+                "SELECT INTERVAL '5' days",
+                "WITH RECURSIVE a AS (FROM pings), pings AS (SELECT 1) FROM a",
+                "SELECT regexp_replace(note, 'a|ab', '') FROM pings",
+                "SELECT 0.1::real"))
+            assertThatThrownBy(() -> cluster.ask("a", sql)).as(sql).hasMessageStartingWith("one-off SQL lacks");
+    }
+
+    @Test
     void theFunctionsOnAddressesAgreeWithThoseOfQueries() {
         cluster.start("a");
         var random = new SplittableRandom(1);

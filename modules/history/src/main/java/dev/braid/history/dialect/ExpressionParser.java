@@ -52,7 +52,7 @@ record ExpressionParser(Tokens in, QueryParser queries) {
 
     private Expression above(Level floor) {
         Expression left = prefixed();
-        for (Level level; (level = nextLevel()).compareTo(floor) > 0; ) {
+        for (Level level = nextLevel(); level.compareTo(floor) > 0; level = nextLevel()) {
             left = continued(left, level);
             if (level == Level.COMPARISON && nextLevel() == level && !(left instanceof Quantified))
                 throw in.unexpected();

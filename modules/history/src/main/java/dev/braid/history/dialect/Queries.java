@@ -98,15 +98,24 @@ record Queries(Context context, @Nullable Scope outer) {
         Rows rows;
         switch (body) {
             case Select select -> {
+                int outerUses = usesOf(outer);
                 Scope.Source source = select.from() == null
                         ? Scope.Source.NONE
                         : new Sources(context, outer).of(select.from(), outer);
-                return new Selects(context, new Scope(outer, source), select).rows(order);
+                rows = new Selects(context, new Scope(outer, source), select).rows(order);
+                // The engine fails on these.
+                if (Selects.hasSets(select) && usesOf(outer) > outerUses)
+                    throw Refusal.of("grouping sets in a subquery that names an outer column", "write UNION ALL");
+                return rows;
             }
             case Values values -> rows = values(values);
             case SetOperation operation -> rows = combined(operation);
         }
         return order.isEmpty() ? rows : all(rows, false, order);
+    }
+
+    private static int usesOf(@Nullable Scope scope) {
+        return scope == null ? 0 : scope.uses() + scope.outerUses();
     }
 
     private Rows all(Rows rows, boolean isDistinct, List<Order> order) {

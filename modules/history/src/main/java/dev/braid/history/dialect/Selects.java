@@ -101,12 +101,16 @@ final class Selects {
         else for (Expression term : select.groups()) terms.add(group(term, keys, true));
         for (Value key : keys) if (key.type().hasSpellings() && !key.isConstant()) expressions.looseKeys.add(key.sql());
         // Such keys would not be null in the rows of the sets that lack them.
-        if (select.groups().stream().anyMatch(Selects::isSets)
+        if (hasSets(select)
                 && keys.stream().anyMatch(key -> key.isConstant() || key.type().hasSpellings()))
             throw Refusal.of(
                     "grouping sets of constants, intervals, or numerics whose places differ",
                     "round them, or compute them in a subquery");
         return terms.isEmpty() ? "" : " GROUP BY " + String.join(", ", terms);
+    }
+
+    static boolean hasSets(Select select) {
+        return select.groups() != null && select.groups().stream().anyMatch(Selects::isSets);
     }
 
     private static boolean isSets(Expression term) {
