@@ -44,7 +44,7 @@ def fault(*words):
 
 
 def check(when, names):
-    last = this_window() // 10 * 10 + 9
+    last = (this_window() + 3) // 10 * 10 + 9  # Late rows that were just sent have arrived by then.
     events = {}
     for thread in [spawn(lambda name: events.update({name: c.windows_in_time("ams-2", name, last, last, 70).get(last)}), name) for name in names]:
         thread.join()
@@ -68,7 +68,7 @@ def send_late():
 
 
 def past():
-    until = f"epoch_ms({mark}000)"
+    until = f"to_timestamp({mark})"
     questions = [f"SELECT site, late, COUNT(*) AS n, SUM(k) AS s FROM m WHERE ts < {until} GROUP BY ALL ORDER BY ALL"]
     questions += [f"SELECT COUNT(*) AS c, SUM(n) AS n FROM {name} WHERE window_time < {until}" for name in ("plain", "tab", "owned")]
     shown = lambda event: {key: value for key, value in event.items() if key in ("rows", "partial", "left_out_sites", "missing_sources")}
