@@ -63,3 +63,6 @@ Readers of a younger table of the same definition get the oldest.
 `checks/released-data/under-load.py` upgraded six real nodes from 0.6 while six probes sent 4,800 rows a second. One was killed before the mark, and one between the mark and the renames.
 The nodes were away for 19 s, both kills included. All 122 windows of four queries equalled the receipts at three nodes, and none that a console had had changed.
 From 0.5, where the table over sums got a new version, the same run had 121 right windows of each query.
+
+`checks/campaigns/used-upgrade.py`, with nine nodes of 0.6 and expired input, found a fault of mine. A query that still counted a suspended site, for its table's sake, stayed held after the upgrade and would have stopped:
+I had passed its handover on as an ordinary renewal, which is refused if it would change no site. `UpgradedTablesTest` now has that case.

@@ -6,6 +6,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.lifecycle.Handovers;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -129,6 +131,30 @@ class UpgradedTablesTest extends ScriptScenario {
         assertThat(countOf("q")).isEqualTo(keys);
         run(text.sql());
         assertThat(countOf("q")).isEqualTo(keys);
+    }
+
+    @Test
+    void soIsOneOfAQueryThatStillCountsASuspendedSite() {
+        String table =
+                "LATEST((SELECT THIS_SECOND() AS ts, target, COUNT(*) AS v FROM measurements GROUP BY target), DESCRIPTOR(ts), DESCRIPTOR(target))";
+        start(table);
+        long keys = fillAndExpire();
+        for (String site : List.of("s0", "s1", "s2")) feed(site, 7);
+        run("CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
+        world.runFor(Duration.ofSeconds(70));
+        ok("POST sites/s2/suspend", "");
+        world.runFor(Duration.ofSeconds(20));
+        var replace = new Control.Request(
+                "POST", List.of("queries"), Map.of(), query("other", table).getBytes(StandardCharsets.UTF_8));
+        cluster.machine(operatorsNode)
+                .run(() -> cluster.running(operatorsNode).member().control().handle(replace, _ -> {}));
+        world.runFor(Duration.ofMillis(300));
+
+        upgrade(_ -> {}, _ -> false);
+
+        long began = now();
+        assertThat(countOf("q")).isGreaterThan(keys);
+        assertThat(now() - began).isLessThan(20);
     }
 
     private boolean isPartial(String name) {

@@ -58,7 +58,8 @@ final class Replans {
             if (each.purpose() instanceof Handover.Replan replan)
                 asIf.changeVersion(replan.version().id(), version -> replanned(state, version, replan));
         ClusterState seen = asIf.asChanged(state);
-        var renewal = new Handover.Renew(Objects.requireNonNull(seen.newest(handover.name())), List.of());
+        // A renewal as such is refused while a suspended site must still count.
+        var renewal = new Handover.Replan(Objects.requireNonNull(seen.newest(handover.name())), List.of());
         QueryLife.step(draft, handover.name(), QueryLife.Event.AGREE, () -> {
             Handovers.release(draft, handover);
             new ChainCut(view, seen, draft, Handover.planned(handover.name(), renewal, handover.earliestEnd(), 0))
