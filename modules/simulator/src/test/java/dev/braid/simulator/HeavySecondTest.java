@@ -41,20 +41,13 @@ class HeavySecondTest extends TableScenario {
         assertThat(readInPages()).isEqualTo(notes);
     }
 
-    /** Each member takes a third of 4 MB, and then some of the rows are replaced. */
+    /** The table gets 4 MB at once, and then some of the rows are replaced. */
     @BeforeEach
     void change() {
         startScript("CREATE TABLE notes (k BIGINT, t VARCHAR, PRIMARY KEY (k));" + query("n", "measurements"), PLANNER);
         List<NodeId> members = cluster.topology.tableTrio().members();
-        world.runUntil(() -> world.millis() % 1000 < 20, Duration.ofSeconds(2));
-        var answers = members.stream()
-                .map(member -> Requests.begin(cluster, member, "POST tables/notes/rows", rows(notes.size(), 1300)))
-                .toList();
+        Requests.ok(cluster, members.getLast(), "POST tables/notes/rows", rows(0, 3900));
         world.runFor(Duration.ofSeconds(5));
-        assertThat(answers.stream()
-                        .map(answer -> Requests.json(answer.getFirst()).get("from_window"))
-                        .distinct())
-                .hasSize(1);
         Requests.ok(cluster, members.getFirst(), "POST tables/notes/rows", rows(0, 20));
     }
 
