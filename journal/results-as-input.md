@@ -51,7 +51,7 @@ The simulator draws stacks of up to five levels from seven shapes. Each shape ha
 - Its first run stopped three of four stacks: two console sites gave different frames. A scan adds `site` and `region` to each row, and under an aggregate nothing had dropped them. That stage now runs as if at no site.
 - One more pass of the placer changed the drawn order of the others, and `RetiredSiteTest` then failed. It looked once a second for a state that lasted less than that.
 
-After that, 29 seeds with one storm each passed. A planted bug that forgets a mark one window early failed three of the first four.
+After that, 29 seeds with one storm passed, and 21 with two. A planted bug that forgets a mark one window early failed three of the first four.
 
 [On six real nodes](../checks/campaigns/stacked-queries.py) at two sites, with two probes and no distance, the example ran while a console node was killed and came back on an empty disk.
 No window was late or wrong. In that one run, the second level came 12 ms after `anomalies` at the median and 26 ms at most, and the third 21 and 38 ms. It was not run at Lanternet's load.
