@@ -14,3 +14,6 @@ What is left reads lines for single pings, and adds the losses that only a run's
 - An agent that starts within a run can't know which of the totals' losses an earlier agent has sent. A new test cuts each recorded run at every line, and gives the halves to two agents. It failed on the first draft, which counted again the replies of a target whose lines had all gone to the first.
 
 The lead that a tear leaves a blank line which closes a report went with the reports.
+
+`interval-report-becomes-rows` runs fping 5.1 in eight modes, and gives the agent each run and each pair. On 24 drawn loops, `campaigns/fping-against-the-wire.py` found no miscount.
+With `--targets` and 200 addresses, one silent and one with no route, a cluster counted 200 pings and 2 losses in every second after the first three.

@@ -36,6 +36,16 @@ This deleted `TakeOver`, `SavedRows`, `Bookmark` and the files of refused batche
 - A fenced agent's commit can fail like that of one that has timed out, so it joined again and took the group back. A run now takes the group from another agent only at its start. `KafkaInputTest` found all three.
 - It told a mirror from a topic that was made again by the cluster's id, and read the latter whole. The tester's script then saved ten records twice: its two brokers have one id, as any do that come from one recipe. That was one more guess. Offsets of another topic are always refused now.
 
+## On real processes
+
+Each ran once, on a machine with more work than cores, and saved every row once.
+
+| Check | Faults | Rows |
+| --- | --- | --- |
+| `campaigns/kafka-take-overs.py` | Twelve successors, with new spools or the same name, beside paused nodes. Five of their predecessors were still alive. | 6,002 |
+| `campaigns/topic-through-power-loss.py 1 8` | Eight failures of the spool's disk. None met a full one. | 4,038 |
+| `regressions/outputs/topic-to-tables.py 1 12` | Twelve kills and pauses of the agent, the broker, nodes and the sink, with four partitions and aborted transactions | 233,824, of which 119,012 were on time |
+
 ## Costs
 
 One parcel is in flight, at most ten a second, of up to 50,000 records. A window waits for one commit more, and up to 2 s when Kafka's coordinator hangs. Throughput was not compared with 0.6.

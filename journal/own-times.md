@@ -16,6 +16,7 @@ The writer has covered that time already, so old rows can't go in its own batche
 
 Such a carrier has one batch for each window. A minute for each would be fewer requests, but a site refuses a whole batch if its start has expired. A site remembers at most 100,000 sources,
 so a writer uses one name for each cut, and the Kafka agent at most about ten a second.
+That costs speed where a backlog is sparse: with two batches in flight, 600 rows in 600 windows left at about 28 a second on an overloaded machine.
 
 **Moves can reorder a key.** If an announcement is moved forward by 4 s and its withdrawal comes late, `LATEST` would keep the announcement. So the writer remembers the last stamp of 100,000 keys, and a late row follows it. After a restart it knows only where the last run ended,
 and moves a keyed row from the 5 s before that to there.
@@ -32,4 +33,4 @@ and moves a keyed row from the 5 s before that to there.
 | An Atlas packet with no `rtt` that is no loss or error, a `result` that is no list, replies with no address | No rows |
 | A round trip beyond 64 bits | Its lowest bits |
 
-`UnreadableValuesTest` puts drawn junk in each place.
+`UnreadableValuesTest` puts drawn junk in each place. On 0.6, 11 of its 18 cases fail.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Numbered rows go from a Kafka topic, through the agent, Braid and `sink --typed`, into PostgreSQL, while each of those is killed or paused.
-Every committed row must be there once, and no aborted one.    topic-to-tables.py SEED FAULTS"""
+Every committed row must be saved once, and no aborted one. The tables must have just those that were on time.    topic-to-tables.py SEED FAULTS"""
 import random
 from rig import *
 
@@ -49,7 +49,12 @@ open("enough", "w")
 need(fill.wait() == 0, "the producer failed")
 n = int(text_of("fill.log").split("committed")[-1].split()[0])
 totals = lambda: pg.sql('''SELECT sum(n), sum(s) FROM total UNION ALL SELECT sum(n), sum(s) FROM "order" WHERE t = E'é\\t\\\\N"\\n' ''')
-wanted = [f"{n}|{n * (n + 1) // 2}"] * 2
-eventually(lambda: totals() == wanted, 90); time.sleep(5)
-say("late:", [line[:200] for line in text_of("agent.log").splitlines() if "late" in line][:9], "saved:", cluster.call("ams-1", "/v1/select", "SELECT late, count(*) AS n, count(DISTINCT v) AS d, min(v) AS least FROM s GROUP BY 1", 90))
-verdict(int(totals() != wanted or any(faults_of(pg.windows(q)) for q in ("total", "order"))), f"wanted {wanted[0]}, got {totals()}, in {len(pg.windows('total'))} windows")
+raw = lambda where: (answer := cluster.call("ams-1", "/v1/select", "SELECT count(*) AS n, count(DISTINCT v) AS d, sum(v) AS s FROM s" + where, 90))[0] == 200 and answer[1]["rows"][0]
+every = {"n": n, "d": n, "s": n * (n + 1) // 2}
+eventually(lambda: raw("") == every, 90, 2); time.sleep(5)
+saved, on_time = need(eventually(lambda: raw("")), "no answer"), need(eventually(lambda: raw(" WHERE NOT late")), "no answer")
+need(on_time["n"], "no row was on time")
+wanted = [f"{on_time['n']}|{on_time['s']}"] * 2
+eventually(lambda: totals() == wanted, 30)
+verdict(int(saved != every or totals() != wanted or any(faults_of(pg.windows(q)) for q in ("total", "order"))),
+        f"of {every}, {saved} are saved; the tables should have {wanted[0]}, and have {totals()}, in {len(pg.windows('total'))} windows")
