@@ -34,4 +34,6 @@ other site's new boots. Such a note is now written, says that it is provisional,
 
 A site that sealed ahead in that way is not named in `left_out_sites`. Its seals look like those of a real power cut, whose windows are whole once the probes have sent their backlogs.
 
+With the guard taken out, 4 of 16 seeds fail. Without the rule on gaps of [high-water marks](high-water-marks.md), 9 of 16 did.
+
 Spools have no expiry of their own. A sender drops a batch only on a node's 422, which goes by this time.
