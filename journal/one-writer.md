@@ -41,6 +41,9 @@ A version is a number from the writer's own counter, which runs through all tabl
 A change is stale only if it would undo something: a change since has one of its keys, or it inserts after a `DELETE` by a condition. A version of the whole table would have let one busy tenant starve the rest.
 The counter moves by the microsecond, so that it doesn't tell a tenant how many changes others make.
 
+At first a version was simply the counter's next number, which passed changes that were numbered but not yet saved. An independent tester (a model) took a version, read a row and wrote it back: 13 of 141 values were saved twice.
+I had only thought of changes that are *sent* later. A version is now below every change that is under way, and its call waits up to a second for those.
+
 ### A client that sends none
 
 These two histories give a node the same bytes at the same times:
@@ -67,7 +70,12 @@ Adding the column to the key at the upgrade was the alternative. It would have l
 | --- | --- |
 | `OneWriterTest` | Six clients raise a counter by swaps, while members die, pause, lose power and are cut off. No value is acknowledged twice, and no read or window goes back. |
 | `ChangeOrderTest`, `DrawnChangesTest`, `SwapTest`, `KeyedTableTest` | The first design's checks hold as they were, apart from tables whose key lacks the tenant column. |
-| `held-change-undoes-a-later-one.py` | A proxy holds the command line's `INSERT`, and a `COMMIT`. |
+| `held-change-undoes-a-later-one.py` | A proxy holds the command line's `INSERT`, and a `COMMIT`. It fails on 0.6. |
+
+I planted two bugs by hand, since the drawn simulation has no tables with a primary key. With a writer that sees no rival, three of four seeds of `OneWriterTest` failed.
+With one that reads before its predecessor's windows are sealed, none of four did: that needs a deposed writer which still saves, and the test's faults rarely leave one.
+
+The source is no smaller for this. About 2,300 lines went and as many came, since terms, handing requests over and versions cost what intents and claims did.
 
 ## Leads that were settled
 

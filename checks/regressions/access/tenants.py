@@ -59,7 +59,7 @@ def socket_to(token, stream):
 
 
 def others():
-    return [[r for r in c.call("ams-2", f"/v1/tables/{t}/rows")[1]["rows"] if r.get("who", r.get("customer")) != "c7"] for t in ("loose", "rules", "zztable", "holdings")]
+    return [[r for r in c.call("ams-2", f"/v1/tables/{t}/rows")[1]["rows"] if r.get("who", r.get("customer")) != "c7"] for t in ("loose", "own", "rules", "zztable", "holdings")]
 
 
 def send():
@@ -114,13 +114,13 @@ def questions(read, analyst):
     for text in listed(QUESTIONS): ask(read, "/v1/select", text)
     ask(read, "/v1/select?progress=true", "FROM loose")
     for text in [r"\d", r"\dt", r"\dv", r"\d mine", r"\d zzquery", r"\d+ loose", r"\l", r"\du", r"\df", "SHOW ALL", "SET ROLE admin", "COPY loose TO STDOUT", *listed(QUESTIONS)[:34]]: psql(read, text)
-    for text in listed(CHANGES):
+    for text in listed(CHANGES) + listed(CHANGES.replace("loose", "own")):
         if ask(read, "/v1/sql", text, node="ams-2")[0] != 403: bad("a reader changes nothing", text)
         ask(analyst, "/v1/sql", text, node="ams-2"); ask(analyst, "/v1/queries", text, node="ams-3"); psql(analyst, "BEGIN", text, "COMMIT")
     if psql(read, "INSERT INTO loose VALUES (50, 'c7', 'x')")[0] == 0: bad("a reader changes nothing", "psql")
     for method in ("POST", "PUT"):
         for rows in ('[]', '[{"k":2,"who":"c7"}]', '[{"k":3,"who":"c7"}]', '[{"k":9}]', '[{"k":9,"who":"c7","who":"c8"}]', '[{"k":9,"who":"c7","WHO":"c8"}]', '[{"k":1,"who":"c7"}]'):
-            ask(analyst, "/v1/tables/loose/rows", rows, method, "ams-3")
+            for table in ("loose", "own"): ask(analyst, f"/v1/tables/{table}/rows", rows, method, "ams-3")
 
 
 def replacements(read):
@@ -180,6 +180,7 @@ def scenario(c):
     read, analyst, sender = (c.braid("token", "--role", *words.split()).stdout.strip() for words in ("read --tenant c7", "analyst --tenant c7", "ingest --stream s"))
     spawn(send)
     need(c.call("ams-1", "/v1/sql", """INSERT INTO loose VALUES (1, 'c7', 'own'), (2, 'zzc', 'zznote'), (3, NULL, 'zznull'), (4, 'c7 ', 'zzspace'); INSERT INTO zztable VALUES ('zzk', 'zzv');
+        INSERT INTO own VALUES (1, 'c7', 'own'), (2, 'zzc', 'zznote'), (4, 'c7 ', 'zzspace');
         INSERT INTO holdings VALUES ('c7', '10.0.0.0/16'), ('zzc', '10.1.0.0/16'); INSERT INTO rules (customer, name, kind, prefix) VALUES ('zzc', 'zzrule', 'loss', '10.1.0.0/16'), ('c7', 'r', 'loss', '10.1.0.0/16')""")[0] == 200, "no rows")
     before = others()
     time.sleep(6)

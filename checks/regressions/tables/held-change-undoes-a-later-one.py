@@ -36,6 +36,7 @@ def trial(c, key, port, marker, client):
     proxy, holds, release = holding_proxy(port, marker)
     process = client(proxy)
     need(holds.wait(60), "nothing was held")
+    time.sleep(1)  # The body follows the head.
     process.kill()
     time.sleep(1.5)
     c.must("sql", f"DELETE FROM rules WHERE k = {key}")

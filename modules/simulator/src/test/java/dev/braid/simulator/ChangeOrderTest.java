@@ -164,6 +164,23 @@ class ChangeOrderTest extends TableScenario {
         assertThat(rowsAfter(0)).isEqualTo("1=11 2=20 3=30");
     }
 
+    /** The version is asked for at each step of another change. */
+    @Test
+    void aChangeThatAReadAfterAVersionMissesCountsAsLater() {
+        for (int millis = 0; millis < 400; millis += 20) {
+            String other = "1=" + (100 + millis);
+            var answer = Requests.begin(
+                    cluster, troubled, "POST sql", "INSERT INTO owners VALUES (1, " + (100 + millis) + ")");
+            world.runFor(Duration.ofMillis(millis));
+            String line = "POST sql?version=" + version();
+            boolean wasSeen = rowsAfter(0).equals(other);
+            world.runUntil(() -> !answer.isEmpty(), Duration.ofSeconds(5));
+            int status = Requests.send(cluster, sound, line, "INSERT INTO owners VALUES (1, 1)")
+                    .status();
+            assertThat(status).as("after %d ms", millis).isIn(wasSeen ? List.of(200, 412) : List.of(412));
+        }
+    }
+
     private String version() {
         return Requests.ok(cluster, sound, "GET table-version", "")
                 .get("version")

@@ -32,7 +32,7 @@ class OneWriterTest extends TableScenario {
     private boolean isOver;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("braid.seeds", 1));
+        return LongStream.rangeClosed(1, Long.getLong("braid.seeds", 1));
     }
 
     @ParameterizedTest

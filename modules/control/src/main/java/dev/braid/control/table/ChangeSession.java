@@ -33,11 +33,11 @@ final class ChangeSession {
 
     final KeyedTable table;
     final List<ChangeRequest> requests;
+    final long firstNumber;
 
     private final TableAccess.Parts node;
     private final WriterTerm term;
     private final Consumer<List<ChangeOutcome>> reply;
-    private final long firstNumber;
     private final Patience patience;
     private final TrioChecks.Check check;
     private final TableReading reading;

@@ -133,12 +133,15 @@ final class TableWriter {
         WriterTerm own = Objects.requireNonNull(term);
         long now = node.loop().nanos();
         wantedUntilNanos = now + IDLE_NANOS;
+        long newest = own.takeNumbers(1), settled = newest;
+        for (ChangeSession session : running) settled = Math.min(settled, session.firstNumber - 1);
         send(
                 to,
                 begin(id, Answer.READY)
                         .i64(sentNanos)
                         .i64(own.firstWindow())
-                        .i64(own.isAlone() ? own.takeNumbers(1) : -1)
+                        .i64(newest)
+                        .i64(own.isAlone() ? settled : -1)
                         .i64(own.trioMillis())
                         .i64(now));
     }

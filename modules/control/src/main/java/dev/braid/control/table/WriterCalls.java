@@ -36,6 +36,8 @@ final class WriterCalls {
     /** Answers that come so soon after a request has arrived may have left before that. */
     private static final long CROSSING_NANOS = Seconds.nanos(1);
 
+    private static final long SETTLING_NANOS = Seconds.nanos(1);
+
     /** A term outlasts its last call by longer than this. */
     private static final long TRUST_NANOS = Seconds.nanos(10);
 
@@ -43,13 +45,15 @@ final class WriterCalls {
      * The writer's word, and its clocks at some moment between the question and the answer.
      *
      * @param term its first window, so a later one has a higher
-     * @param version negative if it can't give one yet
+     * @param newest no change so far has a higher number
+     * @param version all changes up to this number have ended. It is negative if the writer can't tell yet.
      */
     record Ready(
             NodeId writer,
             long askedNanos,
             long heardNanos,
             long term,
+            long newest,
             long version,
             long trioMillis,
             long writersNanos) {}
@@ -71,15 +75,22 @@ final class WriterCalls {
         return open.size();
     }
 
-    /** Gives a number that is lower than that of any change which is sent afterwards, and no lower than that of any which was acknowledged before. */
+    /**
+     * Gives a number that is lower than that of any change which a read might still miss. It waits a moment for the changes that are under way,
+     * since it would otherwise be lower than some that have been acknowledged too.
+     */
     void version(long deadlineNanos, LongConsumer reply, Consumer<Refusal> refused) {
         new Call(
                 loop.random().nextLong(),
                 deadlineNanos,
                 outcome -> refused.accept(Objects.requireNonNull(outcome.refusal()))) {
+            private @Nullable Ready first;
+
             @Override
             void take(Ready ready) {
-                if (ready.version() < 0) return;
+                if (first == null) first = ready;
+                boolean hasWaited = loop.nanos() - first.heardNanos() >= SETTLING_NANOS;
+                if (ready.version() < (hasWaited ? 0 : first.newest())) return;
                 close();
                 reply.accept(ready.version());
             }
@@ -129,7 +140,8 @@ final class WriterCalls {
         switch (answer) {
             case WILLING, WORKING -> {}
             case READY -> {
-                var ready = new Ready(message.from(), in.i64(), loop.nanos(), in.i64(), in.i64(), in.i64(), in.i64());
+                var ready = new Ready(
+                        message.from(), in.i64(), loop.nanos(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
                 // The answer has made this node fetch any newer catalog, which may revoke a token.
                 if (loop.nanos() - ready.askedNanos() >= FRESH_NANOS
                         || catalog().version() < message.version()) return;
