@@ -30,7 +30,7 @@ def ask(sql):
 before = cpu()
 time.sleep(30)
 print("cores:", {name: round(seconds / 30, 3) for name, seconds in (cpu() - before).items()}, flush=True)
-questions = ["SELECT length(string_agg(repeat(target, 50))) FROM (SELECT repeat(target, 50) AS target FROM measurements GROUP BY 1, ts, rtt_us)"] + [
+questions = ["SELECT length(string_agg(repeat(target, 50), ',')) FROM (SELECT repeat(target, 50) AS target FROM measurements GROUP BY 1, ts, rtt_us)"] + [
     f"SELECT source, rtt_us % {n} AS k, avg(rtt_us), max(target) FROM measurements GROUP BY ALL ORDER BY 3 DESC LIMIT 20" for n in range(2, 52)]
 with concurrent.futures.ThreadPoolExecutor(len(questions)) as pool:
     outcomes = list(pool.map(ask, questions))

@@ -70,7 +70,7 @@ for node in c.nodes[1:]:
     lines = need(eventually(lambda: (reply := c.export(node, first, last))[0] == 200 and reply[1]), "no export at " + node)
     if sorted(row["v"] for line in lines for row in line["rows"] if first <= row["ts"] // 1000 <= last) != sorted(saved): wrong.append("the export of " + node)
     if not glob.glob(node + "/data/ingest/trio-ams/2/*"): wrong.append(node + " has no second log")
-past = c.must("select", f"SELECT v FROM s WHERE epoch_ms(ts) // 1000 BETWEEN {first} AND {last} ORDER BY v")["rows"]
+past = c.must("select", f"SELECT v FROM s WHERE epoch_ms(ts) / 1000 BETWEEN {first} AND {last} ORDER BY v")["rows"]
 if [row["v"] for row in past] != sorted(saved): wrong.append(f"raw history has {len(past)} rows of {len(saved)}")
 say(len(saved), "rows in", last - first + 1, "windows")
 conclude(wrong)
