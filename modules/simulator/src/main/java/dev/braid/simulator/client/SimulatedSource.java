@@ -42,13 +42,13 @@ public final class SimulatedSource {
     public enum Manner {
         /** Tries another node after 50 ms, with several batches under way. It declares 0, and sends heads-ups. */
         HEDGING,
-        /** The same, but tries another node only after 450 ms. */
+        /** The same, but tries another node only after 700 ms. */
         LAZY,
         /** Hedges, and declares that it does, in place of heads-ups. */
         DECLARING,
         /** Hedges, and says nothing about it. */
         UNDECLARED,
-        /** Lazy, on an uplink that takes two thirds of a batch's span to send it. */
+        /** Tries another node after 450 ms, on an uplink that takes two thirds of a batch's span to send it. */
         NARROW,
         /** Hedges, by a clock that is seconds slow. Its rows may be late. */
         SLOW_CLOCK,
@@ -73,7 +73,8 @@ public final class SimulatedSource {
         long hedgeMillis() {
             return switch (this) {
                 case TURN_TAKING, RETURNING -> 1000;
-                case LAZY, NARROW -> 450;
+                case LAZY -> 700;
+                case NARROW -> 450;
                 default -> 50;
             };
         }
