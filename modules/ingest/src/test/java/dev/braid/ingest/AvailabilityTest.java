@@ -149,13 +149,14 @@ class AvailabilityTest {
         var site = new TestSite(phaseMillis).start();
         site.requestsVanish = requestsVanish;
         site.addProbe(node, true);
-        for (int i = 0; i < 3; i++) site.addProbe((node + 1) % 3, false);
+        site.addProbe(node, false).sendHeadsUps(2000);
+        for (int i = 0; i < 4; i++) site.addProbe((node + 1) % 3, false);
         site.run(3000).runToPhase(phaseMillis).cutFromClients(node);
         site.isolate(node);
         site.run(lengthMillis).heal();
-        assertThat(site.run(5000).probes.getFirst().lateWindows())
+        assertThat(site.run(5000).probes)
                 .as("a cut of %d ms at %d", lengthMillis, phaseMillis)
-                .isEmpty();
+                .allMatch(probe -> probe.lateWindows().isEmpty());
     }
 
     @Test
@@ -271,7 +272,7 @@ class AvailabilityTest {
             for (long phase : new long[] {760, 900, 999, 1, 3}) {
                 var other = new TestSite(length).start();
                 other.addProbes(6, false);
-                other.addProbe(0, false).queueMillis = 5;
+                other.addProbe(0, false).sendHeadsUps().queueMillis = 5;
                 other.run(3000).runToPhase(phase);
                 for (int node = 0; node < 3; node++) other.cutFromClients(node);
                 other.run(length).heal();

@@ -9,16 +9,19 @@ import org.junit.jupiter.api.Test;
 class StalledProbeTest {
     @Test
     void itIsOnTimeWithinHalfAGrace() {
-        assertThat(lateWindowsAfterAStallOf(200)).isEmpty();
+        assertThat(lateWindowsAfterAStallOf(200, 1)).isEmpty();
     }
 
     @Test
-    void andAfterHalfASecond() {
-        assertThat(lateWindowsAfterAStallOf(500)).as("its late windows").isEmpty();
+    void aLongerStallNeedsALongerLease() {
+        assertThat(lateWindowsAfterAStallOf(500, 1)).isNotEmpty();
+        assertThat(lateWindowsAfterAStallOf(500, 500)).isEmpty();
+        assertThat(lateWindowsAfterAStallOf(5000, 0)).isEmpty();
     }
 
-    private static List<Long> lateWindowsAfterAStallOf(long millis) {
+    private static List<Long> lateWindowsAfterAStallOf(long millis, int declaredMillis) {
         TestSite site = new TestSite(1).start();
+        site.declaredMillis = declaredMillis;
         for (Probe probe : site.addProbes(18, false)) {
             probe.returnsHome = true;
             probe.phaseMillis = 13L * site.probes.indexOf(probe);
