@@ -38,7 +38,9 @@ Its author had just written the list, though, so it says little about what other
 | Questions, seed | Ordinary: equal, refused | Others: equal, refused | Both refuse | Only Braid answers | Wrong |
 | --- | --- | --- | --- | --- | --- |
 | 6,000, 101 | 2,957, 11 | 2,199, 220 | 601 | 12 | 0 |
+| 20,000, 102 | 9,995, 44 | 7,157, 775 | 1,984 | 45 | 0 |
 
+Two kinds of refusal were added after the second run began: NaN from a deviation, and grouping sets in a correlated subquery.
 The ordinary refusals were all `EXCEPT` or `INTERSECT` of numerics with different places, or of intervals. Only Braid answers where a float underflows or PostgreSQL's own steps overflow, a time is before 4713 BC,
 a failing value isn't needed, or PostgreSQL finds no function for the types. Of 400 drawn conditions in a `DELETE`, 237 removed PostgreSQL's rows, and the rest were refused.
 
