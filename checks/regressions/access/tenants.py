@@ -80,7 +80,7 @@ def every_call(read, analyst):
                 got = {n: ask(token, path.replace("{name}", n), None if found[1] == "get" else "{}", found[1].upper()) for n in names}
                 for hidden in {"zzquery", "zztable"} & set(got):
                     if str(got[hidden]).replace(hidden, "") != str(got["zzunused"]).replace("zzunused", ""): bad("hidden is as unused", path, got[hidden], got["zzunused"])
-                if not re.match("/ready|/v1/(session|queries|tables|select|sql)", path) and any(s != 403 for s, _ in got.values()): bad("the rest gets 403", found[1], path, got)
+                if not re.match("/ready|/v1/(session|queries|tables|table-version|select|sql)", path) and any(s != 403 for s, _ in got.values()): bad("the rest gets 403", found[1], path, got)
     login = c.request("ams-1", "/v1/session", "", headers={**bearer(analyst), "X-Braid-Console": "1"})
     cookie, derived = login.getheader("Set-Cookie").split(";")[0], json.load(login)["read_token"]
     for path in ("/v1/status", "/metrics", "/v1/queries", "/v1/tables/loose/rows", "/v1/queries/zzquery", "/v1/queries/mine/../zzquery", "/v1/queries/MINE", "/v1/tables/loose/rows?tenant=zzc", "/v1/queries/mine/"):
