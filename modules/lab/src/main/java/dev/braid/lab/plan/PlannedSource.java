@@ -68,8 +68,15 @@ public record PlannedSource(
                 case FALL_SILENT -> life = new Life(NEVER, false, at, at + Math.round(1000 * group.lasting()));
             }
         }
-        // Only every third probe takes part, since a site that misses half of its sources waits as for an outage.
-        if (probes.groups().isEmpty() && number % 3 == 2) {
+        Manner manner = StatelessRandom.hits(StatelessRandom.roll(dice, 0), probes.naivePct())
+                ? Manner.NAIVE
+                : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct())
+                        ? Manner.BLIND
+                        : Manner.ADAPTIVE;
+        // Only every third probe takes part, since a site that misses half of its sources waits as for an outage. One
+        // that
+        // declares nothing would hold results for its whole lease, which no scenario's deadline allows.
+        if (probes.groups().isEmpty() && number % 3 == 2 && manner == Manner.ADAPTIVE) {
             Scenario.Churn churn = probes.churn();
             long fate = StatelessRandom.roll(dice, 1);
             long at = 1000L * scenario.warmUp()
@@ -82,11 +89,6 @@ public record PlannedSource(
                 joinsAt = Math.max(joinsAt, at - at % probes.batchMs());
         }
         joinsAt += StatelessRandom.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
-        Manner manner = StatelessRandom.hits(StatelessRandom.roll(dice, 0), probes.naivePct())
-                ? Manner.NAIVE
-                : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct())
-                        ? Manner.BLIND
-                        : Manner.ADAPTIVE;
         return new PlannedSource(
                 index,
                 site.name() + "-probe-" + number,
