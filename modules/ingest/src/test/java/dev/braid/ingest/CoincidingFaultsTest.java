@@ -124,9 +124,6 @@ class CoincidingFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "It has never been near the present, so the nodes see the same as if its clock were slow",
-            with = "its late windows")
     void aProbeThatStartsBesideAFrozenNodeAndKeepsTryingItFirstIsOnTime() {
         site.addProbes(9, false);
         site.run(3000).machine(0).pause();

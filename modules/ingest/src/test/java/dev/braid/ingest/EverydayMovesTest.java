@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
@@ -53,24 +52,13 @@ class EverydayMovesTest {
         });
     }
 
-    /** Seed 2 misses the limit, as the next test shows. Here it must get no worse, and keep the other promises. */
     @TestFactory
     Stream<DynamicTest> theWaitsForTwoThatDieThereBesideANodeDoNotAddUp() {
-        return seeds("deaths and fault", day -> loseTwoProbesAndANode(day, day.seed == 2 ? 12_500 : 11_000));
-    }
-
-    @Test
-    @ExpectedToFail(
-            because = "The wait for a source that is coming over starts again when its old trio loses a member",
-            with = "window 0 of ams\\+2 took 1[12]\\d{3}\\b")
-    void norDoesTheNodesFaultStartThemAgain() {
-        loseTwoProbesAndANode(new Day(2, "deaths and fault"), 11_000);
-    }
-
-    private static void loseTwoProbesAndANode(Day day, long delayMillis) {
-        for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
-        day.failANode();
-        day.endWithin(delayMillis);
+        return seeds("deaths and fault", day -> {
+            for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
+            day.failANode();
+            day.endWithin(11_000);
+        });
     }
 
     @TestFactory

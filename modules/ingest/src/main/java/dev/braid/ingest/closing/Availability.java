@@ -132,7 +132,12 @@ public final class Availability {
     }
 
     boolean wasTroubledWithin(long millis) {
-        return nowAt() - Math.max(Math.max(troubledAt, peerFailedAt), doubtedAt) < millis;
+        return nowAt() - peerFailedAt < millis || heldSourcesUpWithin(millis);
+    }
+
+    /** A peer's failure doesn't count here, since every lease has the time to fail over. */
+    boolean heldSourcesUpWithin(long millis) {
+        return nowAt() - Math.max(troubledAt, doubtedAt) < millis;
     }
 
     /** How much of the long wait has run between two moments. */

@@ -100,7 +100,7 @@ public final class RequestWitness {
     /** Whether no source has lately left for another shard, or been kept from it by this member. */
     public boolean isHoldingNobodyUp() {
         return availability.nowAt() - roster.lastStopAt > SETTLING_MILLIS
-                && !availability.wasTroubledWithin(SETTLING_MILLIS)
+                && !availability.heldSourcesUpWithin(SETTLING_MILLIS)
                 && roster.awaited().stream().noneMatch(source -> source.lease.heldRequests > 0);
     }
 
