@@ -163,7 +163,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
 | [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
-| [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
+| [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number |
 | [disk-leads](disk-leads.md) | The suspected losses around disks, and what became of each |
