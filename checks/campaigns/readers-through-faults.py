@@ -16,9 +16,9 @@ TEXTS = {"base": "AS SELECT site, k, COUNT(*) AS n, SUM(v) AS total, {tag} AS ta
          "third": "AS SELECT COUNT(*) AS n, SUM(total) AS total, SUM(tag) AS seen, {tag} AS tag FROM " + HOP("hop", 3),
          "newest": "AS SELECT COUNT(*) AS n, SUM(total) AS total, {tag} AS tag FROM LATEST(TABLE rare, DESCRIPTOR(window_time), DESCRIPTOR(k))",
          "mixed": "AS SELECT m.site, COUNT(*) AS n, SUM(r.total) AS total, {tag} AS tag FROM m JOIN rare r ON m.k = r.k GROUP BY m.site",
-         "both": "AS SELECT b.site, SUM(b.total + h.total) AS total, {tag} AS tag FROM base b JOIN hop h ON b.site = h.site GROUP BY b.site",
+         "paired": "AS SELECT b.site, SUM(b.total + h.total) AS total, {tag} AS tag FROM base b JOIN hop h ON b.site = h.site GROUP BY b.site",
          "waits": "WITH (allowed_lateness = '3 s') AS SELECT COUNT(*) AS n, SUM(total) AS total, {tag} AS tag FROM echo"}
-READS = {"echo": [("base", 1)], "hop": [("base", 5)], "third": [("hop", 3)], "newest": [], "mixed": [("rare", 1)], "both": [("base", 1), ("hop", 1)], "waits": [("echo", 1)]}
+READS = {"echo": [("base", 1)], "hop": [("base", 5)], "third": [("hop", 3)], "newest": [], "mixed": [("rare", 1)], "paired": [("base", 1), ("hop", 1)], "waits": [("echo", 1)]}
 create = lambda name, kind, tag: f"CREATE OR REPLACE QUERY {name} {TEXTS[kind].format(tag=tag)};\n"
 dice, kinds, tags, consoles, switches, wrong = random.Random(SEED), {name: name for name in TEXTS}, iter(range(1, 10**6)), [], collections.defaultdict(dict), {}
 plain = lambda rows: sorted(json.dumps({k: v for k, v in row.items() if k != "tag"}, sort_keys=True) for row in rows)
@@ -46,7 +46,7 @@ def model(kind, w, event, got, raw):
     if kind == "newest":
         table = list({row["k"]: row for x in range(min(got["rare"]), w) for row in got["rare"][x]["rows"]}.values())
         return [{"n": len(table), "total": total(table, "total")}]
-    if kind == "both":
+    if kind == "paired":
         hop = {row["site"]: row["total"] for row in back("hop", 1)}
         return [{"site": s, "total": sum(r["total"] + hop[s] for r in g)} for (s,), g in grouped(back("base", 1), "site")]
     # A site may be named only because the results lack it, while its own rows count again.
@@ -149,7 +149,7 @@ def scenario(c):
             bug(f"after {event} these are stuck: {[(k.node, k.query, k.last(), k.status, k.refusal, k.end) for k in consoles if k.last() < goal][:6]} {c.problems()}")
         need(eventually(lambda: not any("ingest-history-incomplete" in c.warnings(n) for n in c.nodes), 60, 1), "a history stays incomplete")
         got, judged = judge(probes)
-        name, first = dice.choice(["hop", "third", "both", "newest"]), goal - 40
+        name, first = dice.choice(["hop", "third", "paired", "newest"]), goal - 40
         answer = asking.ask(c, dice.choice(c.nodes), f"SELECT SUM(total) AS t FROM {name} WHERE window_time >= to_timestamp({first}) AND window_time < to_timestamp({goal})", 30)
         expected = sum(r["total"] or 0 for w in range(first, goal) for r in got[name].get(w, {"rows": []})["rows"])
         if answer != (200, [{"t": expected}]): say("WRONG history", name, answer, expected); wrong["history", name, goal] = answer

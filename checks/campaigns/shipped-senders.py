@@ -1,34 +1,36 @@
 #!/usr/bin/env python3
 """shipped-senders.py [SEED [EPISODES]]: the agent, probe.py and the Java client on WebSockets, of this release and of RELEASE_0_6, send to one trio
-through one fault at a time, while the site is calm, has slow disks, or is short of CPU. Needs root. FAULTS and MOODS narrow the draw.
+through one fault at a time, while the site is calm, has slow disks, is short of CPU, or is flooded. Needs root. FAULTS and MOODS narrow the draw.
+With TRIOS=2 the site has two trios, and each sender is given only one of them.
 No row may be late, lost or doubled, and every window must equal the export. A late row is printed with its sender's own record."""
 from rig import *
 
 own_network()
 SEED, EPISODES = int((sys.argv[1:] or [random.randrange(10**6)])[0]), int((sys.argv[2:] or [24])[0])
-FAULTS = os.environ.get("FAULTS", "kill wipe pause blink unplug http udp mute deaf link disk death").split()
-MOODS = os.environ.get("MOODS", "calm disks cpu").split()
+FAULTS = os.environ.get("FAULTS", "kill wipe pause blink unplug http udp mute deaf link disk lossy replies birth death").split()
+MOODS = os.environ.get("MOODS", "calm disks cpu flood").split()
 OLD, HERE = os.environ["RELEASE_0_6"], os.path.dirname(os.path.abspath(__file__)) + "/senders"
-SQL = "CREATE STREAM m (ts TIMESTAMP NOT NULL, v BIGINT);\nCREATE QUERY q AS SELECT source, COUNT(*) AS n, SUM(v) AS total FROM m GROUP BY source ORDER BY source;\n"
+SQL = "CREATE STREAM bulk (ts TIMESTAMP NOT NULL, v BIGINT);\nCREATE STREAM m (ts TIMESTAMP NOT NULL, v BIGINT);\nCREATE QUERY q AS SELECT source, COUNT(*) AS n, SUM(v) AS total FROM m GROUP BY source ORDER BY source;\n"
 dice, senders, episodes, stalls, wrong = random.Random(SEED), {}, [], [], []
 
 
 class Sender:
     """A process that is fed the numbers 1, 2, 3 and so on. It runs ahead of the nodes, so that a starved site doesn't starve it."""
 
-    def __init__(self, c, kind, home):
+    def __init__(self, c, kind, home, quiet_s=6):
         self.name, self.fed, self.died, self.ending = f"{kind}{'' if home == HOME else '06'}-{len(senders)}", 0, None, False
+        nodes = dice.choice(c.site("a")["ingest"])
         self.sources = [f"{self.name}.{i}" for i in range(8)] if kind == "java" else [self.name]
-        words = {"python": [sys.executable, HERE + "/recorded-probe.py", home + "/examples/probe.py", self.name, "m", *map(c.url, c.nodes)],
-                 "agent": [home + "/bin/braid", "agent", "--format", "jsonl", "--stream", "m", "--columns", "ts TIMESTAMP NOT NULL, v BIGINT", "--to", c.urls(),
+        words = {"python": [sys.executable, HERE + "/recorded-probe.py", home + "/examples/probe.py", self.name, "m", *map(c.url, nodes)],
+                 "agent": [home + "/bin/braid", "agent", "--format", "jsonl", "--stream", "m", "--columns", "ts TIMESTAMP NOT NULL, v BIGINT", "--to", c.urls(nodes),
                            "--source", self.name, "--spool", "spool-" + self.name],
-                 "java": [os.environ["JAVA_HOME"] + "/bin/java", *TOOL.split(), "-cp", f"{WORK}:{home}/build/lib/*", "Writers", self.name, "8", c.urls()]}[kind]
+                 "java": [os.environ["JAVA_HOME"] + "/bin/java", *TOOL.split(), "-cp", f"{WORK}:{home}/build/lib/*", "Writers", self.name, "8", c.urls(nodes)]}[kind]
         self.process = launch(["nice", "-n", "-15", *words], self.name + ".log", {"BRAID_JAVA_OPTS": TOOL}, stdin=subprocess.PIPE, bufsize=0)
         senders[self.name] = self
-        spawn(self.feed)
+        spawn(self.feed, quiet_s)
 
-    def feed(self):
-        time.sleep(6)
+    def feed(self, quiet_s):
+        time.sleep(quiet_s)
         while not self.ending and not self.died:
             try: self.process.stdin.write(b'{"v": %d}\n' % (self.fed + 1))
             except OSError: return
@@ -73,7 +75,15 @@ def strike(c, fault, node, seconds, episode):
         victim = episode["victim"]
         kill(victim.process); victim.died = now()
         return time.sleep(3)
-    if fault in ("unplug", "http", "udp"): c.unplug([node], http=fault != "udp", peers=fault != "http")
+    if fault == "birth":
+        c.pause(node)
+        episode["born"] = [Sender(c, kind, HOME, 0) for kind in ("python", "python", "python", "agent")]
+        time.sleep(seconds + 6)
+        return c.resume(node)
+    drop = lambda rule: c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + rule + " drop\n}\n}\n")
+    if fault == "lossy": drop(f"th dport {{ {c.ports[node]}, {c.peers[node]} }} numgen random mod 100 < 40")
+    elif fault == "replies": drop(f"tcp sport {c.ports[node]}")
+    elif fault in ("unplug", "http", "udp"): c.unplug([node], http=fault != "udp", peers=fault != "http")
     elif fault == "mute": c.cut([node], both=False)
     elif fault == "deaf": c.cut([n for n in c.nodes if n != node], [node], both=False)
     else: c.cut([node], [other])
@@ -94,7 +104,8 @@ def scenario(c):
         if fault == "death":
             episode["victim"] = Sender(c, dice.choice(["python", "agent"]), HOME); time.sleep(9)
         burners = [launch(["taskset", "-c", str(cores[0]), "sh", "-c", "while :; do :; done"], "burner.log") for _ in range(12 * (mood == "cpu"))]
-        if mood == "cpu": pin(c, cores[:1])
+        burners += [launch([sys.executable, HERE + "/flood.py", str(c.ports[node])], "flood.log") for node in c.nodes * (mood == "flood")]
+        if mood in ("cpu", "flood"): pin(c, cores[:1])
         if mood == "disks": episode["sync"] = dice.choice([150, 300, 600]); slow_syncs(c.nodes, episode["sync"])
         time.sleep(dice.uniform(2, 4))
         episode["at"] = now()
@@ -102,6 +113,7 @@ def scenario(c):
         episode["healed"] = now()
         time.sleep(2)
         for burner in burners: kill(burner)
+        for sender in episode.pop("born", []): sender.ending = True
         pin(c, cores); slow_syncs(c.nodes, 0)
         need(c.ready(*c.nodes) and all(console.flows(90) for console in consoles), f"no recovery from {episode}")
         need(eventually(lambda: "ingest-history-incomplete" not in c.warnings(episode["node"])), "the history stays incomplete")
@@ -149,7 +161,8 @@ def judge(lines, consoles, last):
 
 subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", "slow-sync.so", HERE + "/slow-sync.c"], check=True)
 subprocess.run([os.environ["JAVA_HOME"] + "/bin/javac", "-proc:none", "-nowarn", "-cp", HOME + "/build/lib/*", "-d", ".", HERE + "/Writers.java"], check=True)
-cluster = Cluster({"a": 3}, SQL)
+trios = [[f"a-{3 * trio + k}" for k in (1, 2, 3)] for trio in range(int(os.environ.get("TRIOS", 1)))]
+cluster = Cluster({"a": {"nodes": 3 * len(trios), "ingest": trios}}, SQL)
 cluster.by_group = True
 cluster.environment = {node: {"LD_PRELOAD": WORK + "/slow-sync.so", "SLOW_SYNC": f"{WORK}/{node}.sync"} for node in cluster.nodes}
 cluster.run(scenario)
