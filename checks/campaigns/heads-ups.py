@@ -51,7 +51,7 @@ def scenario(c):
             ("asks-ever-more", 0, lambda name, _: tell(c.nodes, failover_ms=min(5000, next(rising)))(name, _), 5500),
             ("declares-and-asks", 5000, tell(c.nodes), 5500), ("undeclared-and-asks", None, tell(c.nodes), 10_000),
             ("refused", 0, tell(c.nodes, failover_ms=5001), 500), ("stranger", 0, tell(c.nodes), 0.1), ("has-ended", 0, tell(c.nodes), 0.1, True),
-            ("creeps", 0, lambda name, send: send(1), None), ("creeps-and-asks", 0, lambda name, send: (send(1), tell(c.nodes)(name, send)), None)]:
+            ("creeps", 0, lambda name, send: send(1), None), ("creeps-and-asks", 0, lambda name, send: (send(1), tell(c.nodes)(name, send)), 8500)]:
         cost(c, console, name, declared, then, most_ms, *last)
     conclude(wrong)
 
