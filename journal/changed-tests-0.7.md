@@ -21,7 +21,7 @@ so every judgement here is from reading. The authors changed some things after i
 | `WaitCheck` | It judges only waits. It lost an allowance of 650 ms, and holds a probe that sent no heads-up to `grace`. It now allows the declared time with no fault, and lets that begin at a struck member's slow answer. |
 | `ExportCheck` counts batches that were sent while it ran. | Yes. One that was never sent still fails it. |
 | The lab's checks, and its scenarios' limits | Yes, they are unchanged. |
-| The lab's churn spares probes that declare nothing. | **The workload is easier.** For deaths and drop-outs the new promise justifies that, and such probes still meet every fault with no late row allowed. But they no longer join either, which would cost no wait. `trios.yaml` is off the list of known failures through this, and not through a fix. `probes.yaml` still silences them by groups, and will probably miss its deadline. |
+| The lab's churn spares probes that declare nothing. | **The workload is easier.** For deaths and drop-outs the new promise justifies that, and such probes still meet every fault with no late row allowed. At first they no longer joined either, which costs no wait, and that has been put back. `trios.yaml` is off the list of known failures through this, and not through a fix. `probes.yaml` still silences them by groups, and will probably miss its deadline. |
 | `EverydayMovesTest` lost its allowance for seed 2, and a test of a probe that starts beside a frozen node is no longer expected to fail. | Stricter |
 | `known-k7-silent-probe` was deleted, and `few-deaths-hold-a-shard` declares 100 ms. | Yes. The first one's wait is now the rule. |
 

@@ -74,3 +74,12 @@ In virtual time, from a window's end to its seal:
 | Declares nothing | 0.5 s | 10 s | 10 s |
 
 Two kinds of probe that 0.6 waited for now get late rows. One is cut off from one node after another for over 10 s, by cuts that each take eight senders. The other loses time at a failed node with every batch, for over half a minute.
+
+## A dead source at a move, beside a frozen node
+
+`EverydayMovesTest` allowed one seed 12.5 s where the others had 11, as a known fault: the wait for a source that is coming over began again when its old trio lost a member.
+With leases it took 13.3 s. We first suspected the budget, and four trials of its rules each gave the same 13,303 ms. The cause was a deleted guess: members used to ping each other
+while a window waited. Without that, the old trio was idle, and noticed the frozen node 1.1 s later.
+
+A link knows only how long an answer has been owed, so the failure can't be dated back. Instead a peer's failure is now no excuse at all, since the lease already has the time to fail over.
+That seed is within 11 s like the rest.

@@ -37,3 +37,8 @@ refused only when there are none. A later refusal from the same node clears it. 
 The same wait for every refusal would have let one frozen node hold back a plain 400. The others don't turn into a yes with time.
 
 A sender forgets its doubts when it ends. Its next run can then set a batch aside that an old request saves. Sending that file again counts once.
+
+## Whom to tell
+
+The first version told every node but the one that had the batch. The site's model showed that this is too few for a sender with two addresses, whose next batch may go to the one
+node that was told. So at least two are.

@@ -73,10 +73,9 @@ public record PlannedSource(
                 : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct())
                         ? Manner.BLIND
                         : Manner.ADAPTIVE;
-        // Only every third probe takes part, since a site that misses half of its sources waits as for an outage. One
-        // that
-        // declares nothing would hold results for its whole lease, which no scenario's deadline allows.
-        if (probes.groups().isEmpty() && number % 3 == 2 && manner == Manner.ADAPTIVE) {
+        // Only every third probe takes part, since a site that misses half of its sources waits as for an outage.
+        if (probes.groups().isEmpty() && number % 3 == 2) {
+            Life lasting = life;
             Scenario.Churn churn = probes.churn();
             long fate = StatelessRandom.roll(dice, 1);
             long at = 1000L * scenario.warmUp()
@@ -87,6 +86,8 @@ public record PlannedSource(
                 life = new Life(NEVER, false, at, back);
             else if (StatelessRandom.hits(fate, 3 * (churn.diePct() + churn.dropOutPct() + churn.joinPct())))
                 joinsAt = Math.max(joinsAt, at - at % probes.batchMs());
+            // One that declares nothing would hold results for its whole lease, which no deadline allows.
+            if (manner != Manner.ADAPTIVE) life = lasting;
         }
         joinsAt += StatelessRandom.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
         return new PlannedSource(
