@@ -172,6 +172,12 @@ A query that reads only a silent console site still keeps a new site shut. If th
 
 The first two also do nothing for a site that was cut off before it was suspended. So `site add` goes on naming the query, and the command that gives the old consoles up.
 
+## A new site that is suspended before it opens
+
+Seed 258 suspended a site that was still shut. Such a site opens all the same, left out from the start. But a baseline is taken to have rows of every site that it doesn't list as absent,
+so a query whose table could no longer be rebuilt refused to leave the site out, and each try to open it was called off. A site that has never taken a row is in no baseline:
+`BaselineChoice` now lists it as absent in the change that opens it, and keeps a reserve for its resume, as for any other site that is left out.
+
 ## The proof, as built
 
 Here the cut lies in the past, and the site's own consoles can't be asked. Three rules keep them from having seen a window that the

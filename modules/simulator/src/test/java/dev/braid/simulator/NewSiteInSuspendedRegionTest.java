@@ -41,6 +41,32 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
         assertThat(keysAfter(20)).isEqualTo(keys);
     }
 
+    /** Simulator seed 258. */
+    @Test
+    void aSiteThatIsItselfSuspendedBeforeItOpensIsInNoTable() {
+        startScript(query("n", REGIONAL_TABLE), PLANNER, DrawnGeography.draw(2, world.forkRandom()));
+        operatorsNode = ASKED;
+        feed("s1");
+        fillAndExpire();
+        Requests.ok(cluster, ASKED, "POST sites", NEW_SITE);
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        startS2();
+        assertThat(world.runUntil(() -> cluster.catalog().isOpened("s2"), Duration.ofSeconds(90)))
+                .isTrue();
+        keysAfter(20);
+        assertThat(lastWindow().leftOutSites()).containsExactly("s2");
+        assertThat(lastWindow().keptInTables()).isEmpty();
+
+        feed("s2");
+        long without = keysAfter(10);
+        sources.getLast().stop();
+        assertThat(keysAfter(10)).isEqualTo(without);
+        Requests.ok(cluster, ASKED, "POST sites/s2/resume", "");
+        assertThat(keysAfter(30)).isEqualTo(keysFromAllInput()).isGreaterThan(without);
+        assertThat(lastWindow().leftOutSites()).isEmpty();
+        assertThat(lastWindow().tablesLackSites()).isEmpty();
+    }
+
     private long suspendS1() {
         startScript(query("n", REGIONAL_TABLE), PLANNER, DrawnGeography.draw(2, world.forkRandom()));
         operatorsNode = ASKED;
@@ -53,7 +79,7 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
         return keys;
     }
 
-    private void addS2() {
+    private void startS2() {
         var site = new Site(
                 "s2",
                 "r1",
@@ -65,6 +91,10 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
                         .toList(),
                 List.of());
         cluster.startMachines(Trios.form(site, List.of(List.of()), cluster.topology));
+    }
+
+    private void addS2() {
+        startS2();
         Requests.ok(cluster, ASKED, "POST sites", NEW_SITE);
         assertThat(world.runUntil(() -> newest().trios().contains("s2"), Duration.ofSeconds(90)))
                 .isTrue();

@@ -10,6 +10,7 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LatePaths;
@@ -53,12 +54,17 @@ final class BaselineChoice {
 
     private final Set<String> regions;
     private final List<Site> leftOut;
+
+    /** The sites that open with this very change and are left out from the start, since they were suspended while still shut. */
+    private final List<Site> newcomers;
+
     private final long keptFrom;
     private final long historyFrom;
 
     BaselineChoice(
             ClusterView view,
             ClusterState state,
+            Draft draft,
             @Nullable Query follows,
             QueryPlan plan,
             List<String> trios,
@@ -76,9 +82,12 @@ final class BaselineChoice {
                 state.catalog().inputs().stream().map(TrioInput::trio).toList();
         regions = Zones.regions(topology, trios);
         leftOut = Zones.trios(topology, plan).stream()
-                .filter(trio -> opened.contains(trio) && !trios.contains(trio))
+                .filter(trio -> (opened.contains(trio) || draft.isOpened(trio)) && !trios.contains(trio))
                 .map(trio -> topology.site(topology.trio(trio).site()))
                 .distinct()
+                .toList();
+        newcomers = leftOut.stream()
+                .filter(site -> site.trios().stream().noneMatch(trio -> opened.contains(trio.name())))
                 .toList();
         historyFrom = state.catalog().historyWholeFrom(Windows.of(view.millis()), plan);
         keptFrom = keptFrom(view, state, plan, trios);
@@ -288,12 +297,34 @@ final class BaselineChoice {
                         offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
     }
 
-    private static Stream<Baseline> baselinesOf(@Nullable Query version, Table table) {
+    private Stream<Baseline> baselinesOf(@Nullable Query version, Table table) {
         return Stream.ofNullable(version)
                 .flatMap(owner -> owner.tables().stream())
                 .filter(use -> use.table().equals(table))
                 .flatMap(use -> Stream.of(use.baseline(), use.reserve()))
-                .filter(Objects::nonNull);
+                .filter(Objects::nonNull)
+                .map(this::withoutNewcomers);
+    }
+
+    /** No baseline so far has rows of a site that has never taken any. */
+    private Baseline withoutNewcomers(Baseline baseline) {
+        if (newcomers.isEmpty() || baseline.isBeginning()) return baseline;
+        return new Baseline(
+                baseline.fromWindow(),
+                baseline.rightFromWindow(),
+                baseline.inputFromWindow(),
+                baseline.regional(),
+                baseline.checkpoints(),
+                Stream.concat(
+                                baseline.absentSites().stream(),
+                                newcomers.stream().map(Site::name))
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                baseline.lackingSites(),
+                baseline.replayable(),
+                baseline.rewinds(),
+                baseline.missed());
     }
 
     private boolean isKept(Baseline baseline) {

@@ -266,7 +266,8 @@ public final class TableChoice {
                             + " leave the option out, or drop the queries that read that table and send its rows again");
         return readingFrom(
                 filledFrom,
-                new BaselineChoice(view, state, follows, plan, wish.trios(), uses).start(firstWindow, inputFromWindow));
+                new BaselineChoice(view, state, draft, follows, plan, wish.trios(), uses)
+                        .start(firstWindow, inputFromWindow));
     }
 
     private @Nullable String obstacleTo(StageTable latest, Wish wish) {
@@ -293,7 +294,7 @@ public final class TableChoice {
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory()) return wish;
 
-        long wait = new BaselineChoice(view, state, follows, plan, trios, uses).shortfall(wish);
+        long wait = new BaselineChoice(view, state, draft, follows, plan, trios, uses).shortfall(wish);
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 
