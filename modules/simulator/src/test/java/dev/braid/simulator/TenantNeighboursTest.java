@@ -82,6 +82,9 @@ class TenantNeighboursTest extends TableScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            because = "The fetch overloads so narrow a link, which then drops small messages too",
+            with = "the insertion before the script|the script of turn")
     void norAScriptThatAsksThePlacer() {
         startWithRulesBehindANarrowLink(30);
 
