@@ -4,6 +4,8 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.run.InterpretedQuery;
+import dev.braid.operators.run.SiteRun;
+import java.util.List;
 
 /** Where plans become runnable. */
 public final class Engine {
@@ -19,6 +21,14 @@ public final class Engine {
      */
     public static CompiledQuery compileUnreplicated(QueryPlan plan) {
         return compile(plan, Coding.QUICK);
+    }
+
+    /**
+     * Does the work that these runners' stages have in common once. They read one stream at one site, and {@linkplain
+     * SiteRunner#canShare can share}. It uses only their plans, so any runner of such a stage may peek at it.
+     */
+    public static OpenWindow sharedScan(List<SiteRunner> runners) {
+        return SiteRun.sharedScan(runners);
     }
 
     private static CompiledQuery compile(QueryPlan plan, Coding coding) {

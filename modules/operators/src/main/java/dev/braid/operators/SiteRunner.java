@@ -4,12 +4,11 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.operators.plan.KeyRange;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Runs a site stage. It keeps nothing between windows, so they may come in any order. One thread at a time. */
-public interface SiteRunner {
-    /** The frame for the rows of these batches that fall in the window, whatever the batches' order. */
+public interface SiteRunner extends OpenWindow {
+    /** The frame for the window's rows in these batches and in those that it has scanned, whatever their order. It then {@linkplain #clear clears}. */
     byte[] run(long window, List<Batch> batches);
 
     /** For each range, what {@link CompiledQuery#slice} would make of that frame. They may run on several threads at once, and don't need the runner. */
@@ -20,13 +19,18 @@ public interface SiteRunner {
         return false;
     }
 
-    /** Takes in a share of a window's batches. One of the runners then absorbs the others, and runs with no further batches. */
-    default void scan(long window, List<Batch> share) {
-        throw new UnsupportedOperationException("this stage can't be divided");
+    /** Whether its stage may be among those of a {@linkplain Engine#sharedScan shared scan}. It is then divisible too. */
+    default boolean canShare() {
+        return false;
     }
 
-    /** Takes over what another runner of the stage has scanned, which leaves that one ready for any window. */
-    default void absorb(SiteRunner other) {
+    /**
+     * As {@link #encoders}, for what has been scanned so far, which stays as it is and may then take more. Several runners may
+     * peek at a shared scan at once, while nothing else uses it.
+     *
+     * @param from this runner, or a shared scan for its stage
+     */
+    default List<Supplier<byte[]>> peek(OpenWindow from, long window, List<KeyRange> ranges) {
         throw new UnsupportedOperationException("this stage can't be divided");
     }
 
@@ -34,7 +38,4 @@ public interface SiteRunner {
     default List<byte[]> runLate(List<LateRows> arrivals) {
         throw new UnsupportedOperationException("this stage feeds no table");
     }
-
-    /** See {@link StageRunner#meter}. A runner that holds next to nothing may ignore it. */
-    default void meter(LongConsumer meter) {}
 }

@@ -23,7 +23,7 @@ final class PlanRun {
         NONE,
         /** Rows, batches and frames come in another order. */
         SHUFFLED,
-        /** Several runners share a site's batches. */
+        /** Several runners share a site's batches, which come a few at a time, and are peeked at between. */
         DIVIDED,
         /** Runners are often replaced from their snapshots. */
         RESTORED,
@@ -83,8 +83,18 @@ final class PlanRun {
             Collections.shuffle(runners, random);
             SiteRunner runner = runners.getFirst();
             if (twist == Twist.DIVIDED && runner.isDivisible()) {
-                scanInShares(window, TestRows.recut(batches, random), runners);
-                batches = List.of();
+                List<Batch> recut = TestRows.recut(batches, random);
+                int early = random.nextInt(recut.size() + 1), later = random.nextInt(early, recut.size() + 1);
+                byte[] guess = runner.run(window, recut.subList(0, early));
+                runner.scan(window + 1, batches);
+                runner.clear();
+                scanInShares(window, recut.subList(0, early), runners);
+                assertThat(runner.peek(runner, window, List.of(KeyRange.ALL))
+                                .getFirst()
+                                .get())
+                        .isEqualTo(guess);
+                scanInShares(window, recut.subList(early, later), runners);
+                batches = recut.subList(later, recut.size());
             }
             if (twist != Twist.SHUFFLED) {
                 frames.get(stage).get(window).add(runner.run(window, batches));

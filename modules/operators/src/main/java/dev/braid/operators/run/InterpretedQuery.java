@@ -1,12 +1,9 @@
 package dev.braid.operators.run;
 
-import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
-import dev.braid.frame.LateRows;
 import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
 import dev.braid.frame.Rows;
-import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
@@ -44,13 +41,12 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's stages as pipelines of shared, precompiled loops. No code is generated. */
 public final class InterpretedQuery implements CompiledQuery {
-    private record Prepared(Program program, List<Shape> shapes, List<Partitioning> partitionings) {
+    record Prepared(Program program, List<Shape> shapes, List<Partitioning> partitionings) {
         Shape output() {
             return shapes.getLast();
         }
@@ -75,7 +71,7 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     private final QueryPlan plan;
-    private final Coding coding;
+    final Coding coding;
     private final @Nullable Prepared[] prepared;
     private @Nullable LatePaths latePaths;
 
@@ -91,7 +87,7 @@ public final class InterpretedQuery implements CompiledQuery {
         for (Operator it : prepare(stage).program().operators())
             if (it.historyWindows() > 0 || it.keepsTable())
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
-        return new AtSite(stage, new WindowContext(region, site));
+        return new SiteRun(this, stage, region, site);
     }
 
     @Override
@@ -207,7 +203,7 @@ public final class InterpretedQuery implements CompiledQuery {
         }
     }
 
-    private Pipeline pipeline(int stage, WindowContext context) {
+    Pipeline pipeline(int stage, WindowContext context) {
         Prepared it = prepare(stage);
         var builder = new GraphBuilder(
                 it.program().operators(),
@@ -260,7 +256,7 @@ public final class InterpretedQuery implements CompiledQuery {
                 : builder.result(output.input(), output.resultOrder(), output.shownColumns(), false);
     }
 
-    private synchronized Prepared prepare(int stage) {
+    synchronized Prepared prepare(int stage) {
         Prepared known = prepared[stage];
         if (known != null) return known;
         Stage planned = plan.stages().get(stage);
@@ -276,140 +272,5 @@ public final class InterpretedQuery implements CompiledQuery {
                         stage,
                         other -> other == stage ? program : prepare(other).program()));
         return known;
-    }
-
-    private final class AtSite implements SiteRunner {
-        private static final int LONG_ROW_BYTES = 256;
-        private static final int MOST_KEPT_BYTES = 256 << 10;
-
-        private final int stage;
-        private final WindowContext context;
-        private @Nullable Pipeline idle;
-        private @Nullable LongConsumer meter;
-        private long longRowBytes;
-
-        AtSite(int stage, WindowContext context) {
-            this.stage = stage;
-            this.context = context;
-            idle = pipeline(stage, context);
-        }
-
-        @Override
-        public void meter(LongConsumer given) {
-            meter = given;
-            idle().meter(given);
-        }
-
-        @Override
-        public byte[] run(long window, List<Batch> batches) {
-            // A pipeline that throws is left half way through a window, so it is not used again.
-            Pipeline pipeline = idle();
-            idle = null;
-            context.window = window;
-            context.batches = batches;
-            byte[] frame = pipeline.finish();
-            pipeline.advance();
-            context.batches = List.of();
-            idle = pipeline;
-            noteLongRows(batches);
-            letGoOfLongTexts();
-            return frame;
-        }
-
-        private void noteLongRows(List<Batch> batches) {
-            for (Batch batch : batches)
-                longRowBytes += Math.max(0, batch.size() - (long) LONG_ROW_BYTES * batch.rowCount());
-        }
-
-        /** Each operator's scratch columns refer to the texts of its last chunk, which no meter counts. */
-        private void letGoOfLongTexts() {
-            if (longRowBytes > MOST_KEPT_BYTES) {
-                idle = null;
-                idle();
-            }
-            longRowBytes = 0;
-        }
-
-        @Override
-        public List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges) {
-            if (ranges.contains(KeyRange.ALL))
-                return withWhole(run(window, batches), ranges).stream()
-                        .<Supplier<byte[]>>map(part -> () -> part)
-                        .toList();
-            Prepared it = prepare(stage);
-            List<FrameOutput> outputs = idle().outputs;
-            for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
-            run(window, batches);
-            List<List<Supplier<byte[]>>> sections = IntStream.range(0, outputs.size())
-                    .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
-                    .toList();
-            return IntStream.range(0, ranges.size())
-                    .<Supplier<byte[]>>mapToObj(range -> () -> encode(it, sections, range))
-                    .toList();
-        }
-
-        private static byte[] encode(Prepared it, List<List<Supplier<byte[]>>> sections, int range) {
-            byte[] part = it.joined(sections.stream()
-                            .map(section -> List.of(section.get(range).get()))
-                            .toList())
-                    .getFirst();
-            Limits.checkFrame(part.length);
-            return part;
-        }
-
-        @Override
-        public boolean isDivisible() {
-            return coding == Coding.DENSE
-                    && Divisibility.isDivisible(prepare(stage).program().operators());
-        }
-
-        @Override
-        public void scan(long window, List<Batch> share) {
-            context.window = window;
-            context.batches = share;
-            idle().scan();
-            noteLongRows(share);
-            context.batches = List.of();
-        }
-
-        @Override
-        public void absorb(SiteRunner other) {
-            var share = (AtSite) other;
-            idle().absorb(share.idle());
-            longRowBytes += share.longRowBytes;
-            share.letGoOfLongTexts();
-        }
-
-        @Override
-        public List<byte[]> runLate(List<LateRows> arrivals) {
-            Schema schema = prepare(stage).program().operators().stream()
-                    .filter(Operator.Scan.class::isInstance)
-                    .map(scan -> ((Operator.Scan) scan).schema())
-                    .findFirst()
-                    .orElseThrow();
-            // A backlog is not to stop a query. The ingest rate bounds it.
-            return Limits.lifted(() -> {
-                var frames = new ArrayList<byte[]>();
-                LateRows.forEachWindow(
-                        arrivals, schema, (own, batches) -> frames.add(new LateFrame(own, run(own, batches)).encode()));
-                return frames;
-            });
-        }
-
-        private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
-            var others = new ArrayList<>(ranges);
-            others.remove(KeyRange.ALL);
-            var parts = new ArrayList<byte[]>(others.isEmpty() ? List.of() : slice(stage, frame, others));
-            parts.add(ranges.indexOf(KeyRange.ALL), frame);
-            return parts;
-        }
-
-        private Pipeline idle() {
-            if (idle == null) {
-                idle = pipeline(stage, context);
-                if (meter != null) idle.meter(meter);
-            }
-            return idle;
-        }
     }
 }

@@ -188,6 +188,11 @@ final class Pipeline implements StageRunner {
         clear();
     }
 
+    /** The context has batches that it has yet to read. */
+    void expectBatches() {
+        for (OperatorNode node : nodes) if (node instanceof ScanNode) node.drained = false;
+    }
+
     /** Takes the context's batches as far as the nodes that gather rows. The stage must be {@linkplain Divisibility divisible}. */
     void scan() {
         for (OperatorNode node : nodes) {
@@ -202,9 +207,9 @@ final class Pipeline implements StageRunner {
         }
     }
 
+    /** The other stays as it is. */
     void absorb(Pipeline other) {
         for (int i = 0; i < nodes.size(); i++) nodes.get(i).absorb(other.nodes.get(i));
-        other.clear();
     }
 
     private static boolean isFed(OperatorNode node) {
@@ -212,7 +217,7 @@ final class Pipeline implements StageRunner {
         return node.sources.length > 0;
     }
 
-    private void clear() {
+    void clear() {
         for (OperatorNode node : nodes) {
             node.advance();
             node.finished = node.drained = false;
