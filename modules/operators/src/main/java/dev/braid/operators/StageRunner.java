@@ -65,6 +65,16 @@ public interface StageRunner {
     /** Gives the window's frame, once every input that it needs is in. */
     byte[] finish();
 
+    /** Whether it can {@link #rewind}. Tables and sequences can't, since they change as their rows come. */
+    default boolean canRewind() {
+        return false;
+    }
+
+    /** After {@link #finish()}, and in place of {@link #advance()}: forgets all of the window's input, which it then takes anew. */
+    default void rewind() {
+        throw new UnsupportedOperationException("this stage can't take a window back");
+    }
+
     /** Moves to the next window. Apart from {@link #finish()} so that upkeep can wait until the frame has left. */
     void advance();
 

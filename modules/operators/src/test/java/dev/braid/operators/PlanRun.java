@@ -25,6 +25,8 @@ final class PlanRun {
         SHUFFLED,
         /** Several runners share a site's batches, which come a few at a time, and are peeked at between. */
         DIVIDED,
+        /** Windows are first computed from the frames of other windows, and taken back. */
+        REWOUND,
         /** Runners are often replaced from their snapshots. */
         RESTORED,
         /** Runners are often replaced by new ones that replay only the history that their stage declares. */
@@ -140,25 +142,32 @@ final class PlanRun {
                 if (random.nextBoolean()) replayEachInput(runner, stage, slice, window);
                 while (runner.window() < window) runWindow(runner, stage, slice);
             }
+            while (twist == Twist.REWOUND && runner.canRewind() && random.nextInt(3) > 0) {
+                finish(runner, stage, slice, random.nextInt(windows));
+                runner.rewind();
+            }
             frames.get(stage).get(window).add(runWindow(runner, stage, slice));
         }
     }
 
     private byte[] runWindow(StageRunner runner, int stage, int slice) {
+        byte[] frame = finish(runner, stage, slice, runner.window());
+        runner.advance();
+        return frame;
+    }
+
+    private byte[] finish(StageRunner runner, int stage, int slice, long inputWindow) {
         List<Stage.Edge> edges = plan.stages().get(stage).inputs();
         var arrivals = new ArrayList<Map.Entry<Integer, byte[]>>();
         for (int input = 0; input < edges.size(); input++)
-            for (byte[] frame : framesOver(edges.get(input), runner.window(), slice))
-                arrivals.add(Map.entry(input, frame));
+            for (byte[] frame : framesOver(edges.get(input), inputWindow, slice)) arrivals.add(Map.entry(input, frame));
         var awaited = new int[edges.size()];
         for (Map.Entry<Integer, byte[]> arrival : arrivals) awaited[arrival.getKey()]++;
         for (Map.Entry<Integer, byte[]> arrival : inSomeOrder(arrivals)) {
             runner.accept(arrival.getKey(), arrival.getValue());
             if (--awaited[arrival.getKey()] == 0 && twist == Twist.SHUFFLED) runner.complete(arrival.getKey());
         }
-        byte[] frame = runner.finish();
-        runner.advance();
-        return frame;
+        return runner.finish();
     }
 
     private void replayEachInput(StageRunner runner, int stage, int slice, long end) {

@@ -44,7 +44,8 @@ class RandomPlanTest {
             assertThat(unreplicated.result(window)).isEqualTo(plain.result(window));
             assertThat(sliced.finalFrame(window)).isEqualTo(plain.finalFrame(window));
         }
-        for (Twist twist : List.of(Twist.SHUFFLED, Twist.DIVIDED, Twist.RESTORED, Twist.REPLAYED, Twist.CHECKPOINTED))
+        for (Twist twist : List.of(
+                Twist.SHUFFLED, Twist.DIVIDED, Twist.REWOUND, Twist.RESTORED, Twist.REPLAYED, Twist.CHECKPOINTED))
             assertThat(hex(new PlanRun(plan, Engine.compile(plan), input, twist, 1, seed)))
                     .as("%s", twist)
                     .isEqualTo(hex(plain));

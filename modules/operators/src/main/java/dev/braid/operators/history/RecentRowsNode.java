@@ -36,6 +36,11 @@ public final class RecentRowsNode extends OperatorNode {
     }
 
     @Override
+    public void rewind() {
+        buffer.removeNewest();
+    }
+
+    @Override
     public Consumer<StateWriter> freeze() {
         return buffer.freeze();
     }

@@ -56,6 +56,15 @@ public final class SlideNode extends OperatorNode implements Lookup {
     }
 
     @Override
+    public void rewind() {
+        if (newest == 0) merged.removeOpenWindow();
+        else if (heldBy == null) {
+            waiting.close();
+            waiting.removeNewest();
+        }
+    }
+
+    @Override
     public boolean ready() {
         return finished || (newest > 0 && !hasConsumers());
     }

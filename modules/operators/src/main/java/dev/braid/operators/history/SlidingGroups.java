@@ -138,7 +138,18 @@ final class SlidingGroups implements Sink {
 
     void removeOldest() {
         if (weightWhenFull == 0) weightWhenFull = groups.weight() + SLACK_BYTES;
-        history.read(history.removeOldest(), stored -> {
+        subtract(history.removeOldest());
+    }
+
+    /** Takes out the rows that were pushed since the last window closed. */
+    void removeOpenWindow() {
+        rowsThisWindow = 0;
+        history.close();
+        subtract(history.removeNewest());
+    }
+
+    private void subtract(byte[] window) {
+        history.read(window, stored -> {
             groups.states.subtract(readIds(stored, ids), stored, 1);
             for (int i = 0; i < stored.size(); i++) liveGroups -= (--windowCounts[ids[i]] - 1) >>> 31;
         });
@@ -190,7 +201,8 @@ final class SlidingGroups implements Sink {
 
     /** Nothing is deleted from the tables, so keys and values that have left pile up. */
     private boolean hasMuchGarbage() {
-        return groups.keys.size() > 2L * liveGroups + SLACK_BYTES / 32 || groups.weight() > 3 * weightWhenFull;
+        return groups.keys.size() > 2L * liveGroups + SLACK_BYTES / 32
+                || (weightWhenFull > 0 && groups.weight() > 3 * weightWhenFull);
     }
 
     private void rebuild() {

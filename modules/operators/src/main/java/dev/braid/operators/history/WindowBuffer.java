@@ -77,10 +77,17 @@ final class WindowBuffer implements Sink {
     }
 
     byte[] removeOldest() {
-        Packed oldest = windows.removeFirst();
-        weight -= oldest.weight();
-        bytes -= heapBytes(oldest.frame());
-        return oldest.frame();
+        return release(windows.removeFirst());
+    }
+
+    byte[] removeNewest() {
+        return release(windows.removeLast());
+    }
+
+    private byte[] release(Packed window) {
+        weight -= window.weight();
+        bytes -= heapBytes(window.frame());
+        return window.frame();
     }
 
     void read(byte[] frame, Sink sink) {

@@ -70,6 +70,11 @@ public abstract class OperatorNode implements Sink {
     /** Gets ready for the next window. */
     public void advance() {}
 
+    /** Gets ready for the same window again, once that has finished. That is no different unless it keeps something between windows. */
+    public void rewind() {
+        advance();
+    }
+
     /** What it keeps between windows, to be written later on any thread. */
     public Consumer<StateWriter> freeze() {
         return _ -> {};

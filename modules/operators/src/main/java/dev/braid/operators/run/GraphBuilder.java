@@ -189,6 +189,12 @@ final class GraphBuilder {
         return InputPast.of(operators, this);
     }
 
+    boolean canRewind() {
+        return late.nodes.isEmpty()
+                && operators.stream().noneMatch(it -> it.keepsTable() || it instanceof Operator.Sequence)
+                && operators.stream().allMatch(it -> it.historyWindows() == 0 || it instanceof Operator.Slide);
+    }
+
     Set<Integer> optionalEdges() {
         return OptionalEdges.of(operators);
     }

@@ -43,6 +43,7 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, InputPast> pasts;
     private final boolean bundled;
     private final boolean replicated;
+    private final boolean canRewind;
     private @Nullable FrameOutput lateOutput;
     private List<byte[]> late = List.of();
     private byte @Nullable [] frame;
@@ -65,6 +66,7 @@ final class Pipeline implements StageRunner {
             for (OperatorNode source : node.sources) source.leadsToProbe |= node.leadsToProbe;
         optionalInputs = builder.optionalEdges();
         pasts = builder.pasts();
+        canRewind = builder.canRewind();
         context.measureWith(this::measure);
     }
 
@@ -180,6 +182,22 @@ final class Pipeline implements StageRunner {
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;
+    }
+
+    @Override
+    public boolean canRewind() {
+        return canRewind;
+    }
+
+    @Override
+    public void rewind() {
+        if (!canRewind || frame == null) throw new IllegalStateException("window " + window() + " can't be taken back");
+        for (OperatorNode node : nodes) {
+            node.rewind();
+            node.finished = node.drained = false;
+        }
+        frame = null;
+        measure();
     }
 
     @Override
