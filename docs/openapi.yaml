@@ -239,6 +239,7 @@ paths:
                   left_out_sites: {type: array, items: {type: string}}
                   cut: {type: array, items: {type: string}, description: The queries of which a window that it could read had more_rows}
                   partial: {type: array, items: {type: string}, description: The queries of which such a window was partial}
+                  ends_at: {type: object, additionalProperties: {type: integer}, description: 'For each stale query, the start of the first window that the answer lacks, in milliseconds'}
                   rows: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sql:

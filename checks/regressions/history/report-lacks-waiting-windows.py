@@ -6,7 +6,7 @@ from rig.asking import *
 SPAN = "window_time >= to_timestamp({first}) AND window_time < to_timestamp({end})"
 QUESTIONS = {"by plain comparisons": (10, "FROM q WHERE " + SPAN),
              "a second after its end": (1, "FROM q WHERE " + SPAN),
-             "by a function of the time": (10, "FROM q WHERE time_bucket(INTERVAL '30 seconds', window_time, to_timestamp({first})) = to_timestamp({first})"),
+             "by a function of the time": (10, "FROM q WHERE date_bin(INTERVAL '30 seconds', window_time, to_timestamp({first})) = to_timestamp({first})"),
              "outside a subquery": (10, "FROM (SELECT * FROM q) WHERE " + SPAN)}
 c = Cluster({"a": 3}, TOTALS if CONTROL else TOTALS.replace("QUERY q", "QUERY q WITH (allowed_lateness = '35 s')")).form()
 Probe(c, c.nodes, "p", lambda: [{"v": 1}], "s")

@@ -5,7 +5,8 @@
  * @typedef {Record<string, Value>} Row
  * @typedef {{name: string, type: string}} Column
  * @typedef {{name: string, columns: Column[]}} Stream
- * @typedef {{columns: string[], types: string[], rows: Row[], left_out_sites?: string[], cut?: string[], partial?: string[]}} Answer
+ * @typedef {{columns: string[], types: string[], rows: Row[], left_out_sites?: string[], cut?: string[], partial?: string[],
+ *   ends_at?: Record<string, number>}} Answer
  * @typedef {{name: string, id: number, state: string, stopped_because: string | null, columns: Column[],
  *   sql: string, allowed_lateness_ms: number}} Query
  * @typedef {{region: string, query: string, running: boolean, lacks: {stream: string, sites: string[]}[]}} RegionalFeed

@@ -34,11 +34,14 @@ export function answerCard(question, cancel) {
 
 /** What its windows said besides their rows. @param {Question['answer']} answer */
 function remarksOf(answer) {
-  const { left_out_sites: sites = [], cut = [], partial = [] } = answer ?? {};
+  const { left_out_sites: sites = [], cut = [], partial = [], ends_at: ends = {} } = answer ?? {};
   return [
     ...sites.map((site) => `Some of the windows left out the site ${site}.`),
     ...cut.map((query) => `Some of the windows of ${query} were cut, and lack their further rows.`),
     ...partial.map((query) => `Some of the windows of ${query} were partial.`),
+    ...Object.entries(ends).map(
+      ([query, end]) => `${query} is stale, and its results end at ${new Date(end).toISOString()}.`,
+    ),
   ];
 }
 

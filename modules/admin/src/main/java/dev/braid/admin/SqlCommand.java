@@ -59,6 +59,9 @@ public final class SqlCommand implements Tool {
             System.err.println("Some of the windows of " + query.asText() + " were cut, and lack their further rows.");
         for (JsonNode query : answer.path("partial"))
             System.err.println("Some of the windows of " + query.asText() + " were partial.");
+        for (var end : answer.path("ends_at").properties())
+            System.err.println(end.getKey() + " is stale, and its results end at "
+                    + Instant.ofEpochMilli(end.getValue().asLong()) + ".");
     }
 
     private static String textOf(JsonNode value, String type) {

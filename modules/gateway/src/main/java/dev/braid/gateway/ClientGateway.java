@@ -49,6 +49,7 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
             NodeView node,
             MailedInlet inlet,
             LargeParses largeParses,
+            RefusedSenders refused,
             Supplier<Snapshot> published,
             Metrics metrics) {
         this.loop = loop;
@@ -57,7 +58,7 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
         this.inlet = inlet;
         this.published = published;
         snapshot = published.get();
-        doorkeeper = new Doorkeeper(this, snapshot.secrets);
+        doorkeeper = new Doorkeeper(this, snapshot.secrets, refused);
         batches = new BatchEndpoint(this, inlet, largeParses, doorkeeper, metrics);
         inlet.parsesFrom(batches::oldestUntakenNanos);
     }

@@ -15,13 +15,21 @@ public final class ClientGateways {
     private final NodeView node;
     private final Inlets inlets;
     private final LargeParses largeParses;
+    private final RefusedSenders refused;
     private final Metrics metrics;
     private List<byte[]> secrets;
     private volatile ClientGateway.@Nullable Snapshot published;
     private Loop.@Nullable Timer refresh;
     private int open;
 
-    ClientGateways(NodeView node, Inlets inlets, LargeParses largeParses, List<byte[]> secrets, Metrics metrics) {
+    ClientGateways(
+            NodeView node,
+            Inlets inlets,
+            LargeParses largeParses,
+            RefusedSenders refused,
+            List<byte[]> secrets,
+            Metrics metrics) {
+        this.refused = refused;
         this.node = node;
         this.inlets = inlets;
         this.largeParses = largeParses;
@@ -38,6 +46,7 @@ public final class ClientGateways {
                 node,
                 inlets.open(clientLoop),
                 largeParses,
+                refused,
                 () -> Objects.requireNonNull(published),
                 metrics);
     }

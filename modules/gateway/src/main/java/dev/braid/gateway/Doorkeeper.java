@@ -40,12 +40,14 @@ final class Doorkeeper {
     }
 
     private final NodeView backend;
+    private final RefusedSenders refused;
     private final Map<String, Pass> verified = new HashMap<>();
     private Tokens tokens;
     private Set<String> revoked = Set.of();
 
-    Doorkeeper(NodeView backend, List<byte[]> secrets) {
+    Doorkeeper(NodeView backend, List<byte[]> secrets, RefusedSenders refused) {
         this.backend = backend;
+        this.refused = refused;
         tokens = new Tokens(secrets);
         backend.watch(catalog -> revoked = new HashSet<>(catalog.revokedTokens()));
     }
@@ -114,12 +116,16 @@ final class Doorkeeper {
         Pass pass = verified.get(text);
         if (pass == null) pass = verify(text);
         Token token = pass.token();
-        if (backend.loop().wallMillis() >= token.expiresMillis()) throw new HttpError(401, "the token has expired");
-        if (revoked.contains(token.id()) || revoked.contains(token.name()))
-            throw new HttpError(401, "the token has been revoked");
+        if (backend.loop().wallMillis() >= token.expiresMillis()) throw refusal(token, "has expired");
+        if (revoked.contains(token.id()) || revoked.contains(token.name())) throw refusal(token, "has been revoked");
         // The operator's commands hold the secret itself, and are needed most when a node is alone.
         if (!backend.isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
         return pass;
+    }
+
+    private HttpError refusal(Token token, String reason) {
+        refused.note(token, reason, backend.loop().wallMillis());
+        return new HttpError(401, "the token " + reason);
     }
 
     private Pass verify(String text) {

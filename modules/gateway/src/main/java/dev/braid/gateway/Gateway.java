@@ -14,6 +14,7 @@ import dev.braid.gateway.inlet.MovingConnections;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.postgres.Logins;
+import dev.braid.platform.Warning;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
     private final Backend backend;
+    private final RefusedSenders refusedSenders = new RefusedSenders();
     private final Doorkeeper doorkeeper;
     private final Sessions sessions;
     private final BatchEndpoint batches;
@@ -44,7 +46,7 @@ public final class Gateway implements HttpServer.Handler {
             Questions questions,
             MovingConnections moves) {
         this.backend = backend;
-        doorkeeper = new Doorkeeper(backend, secrets);
+        doorkeeper = new Doorkeeper(backend, secrets, refusedSenders);
         sessions = new Sessions(backend, doorkeeper);
         var largeParses = new LargeParses(backend.loop().heap());
         batches = new BatchEndpoint(backend, Inlet.direct(backend.ingest()), largeParses, doorkeeper, metrics);
@@ -53,7 +55,7 @@ public final class Gateway implements HttpServer.Handler {
                 "braid_http_queue_seconds",
                 "How long the oldest batch has waited for ingest",
                 () -> (double) Math.max(0, backend.loop().nanos() - inlets.oldestUntakenNanos()) / 1e9);
-        clientGateways = new ClientGateways(backend, inlets, largeParses, secrets, metrics);
+        clientGateways = new ClientGateways(backend, inlets, largeParses, refusedSenders, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         control = new ControlEndpoint(backend, doorkeeper, quotas);
         eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);
@@ -69,6 +71,10 @@ public final class Gateway implements HttpServer.Handler {
     public void secrets(List<byte[]> secrets) {
         doorkeeper.secrets(secrets);
         clientGateways.secrets(secrets);
+    }
+
+    public List<Warning> warnings() {
+        return refusedSenders.warnings(backend.loop().wallMillis());
     }
 
     public ClientGateways clientGateways() {

@@ -123,6 +123,12 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                 Json.texts(out, "cut", answer.remarks().cut());
             if (!answer.remarks().partial().isEmpty())
                 Json.texts(out, "partial", answer.remarks().partial());
+            if (!answer.remarks().stale().isEmpty()) {
+                out.writeObjectFieldStart("ends_at");
+                for (var end : answer.remarks().stale().entrySet())
+                    out.writeNumberField(end.getKey(), end.getValue() * 1000);
+                out.writeEndObject();
+            }
             out.writeArrayFieldStart("rows");
             for (int row = 0; row < answer.rowCount(); row++) {
                 out.writeStartObject();

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -212,14 +213,38 @@ class KeepingTest {
     void aNodeThatHasFallenBehindSaysFromWhenItHasNothing() {
         try (var cluster = new TestCluster(directory, FIRST)) {
             cluster.next = START + 30;
-            cluster.clockAhead = 1;
+            cluster.clockAhead = 5;
             cluster.caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(1));
             cluster.start("a");
             String before = "window_time < '2027-01-01T22:00:30Z'";
-            assertThatThrownBy(() -> cluster.ask("a", "SELECT count(*) FROM pings"))
-                    .hasMessageContaining(before);
-            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE " + before))
-                    .containsExactly("60");
+            String count = "SELECT count(*) FROM pings WHERE ";
+            for (String past : List.of(
+                    "window_time < date_trunc('second', now())",
+                    "window_time < now() - INTERVAL '1 s'",
+                    "extract(second FROM window_time) = 31",
+                    "window_time <= '2027-01-01T22:00:30Z'"))
+                assertThatThrownBy(() -> cluster.ask("a", count + past)).hasMessageContaining(before);
+            assertThat(cluster.ask("a", count + before)).containsExactly("60");
+            assertThat(cluster.answer("a", count + before, Asker.STAFF)
+                            .remarks()
+                            .stale())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aQuestionUpToThePresentSaysWhereAStaleQueryEnds() {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 30;
+            cluster.clockAhead = 5;
+            cluster.caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofDays(1));
+            cluster.start("a");
+            for (String present : List.of("true", "window_time <= now()", "window_time <= now() - INTERVAL '0.2 s'")) {
+                String sql = "SELECT count(*) FROM pings WHERE " + present;
+                assertThat(cluster.ask("a", sql)).containsExactly("60");
+                assertThat(cluster.answer("a", sql, Asker.STAFF).remarks().stale())
+                        .containsExactly(Map.entry("pings", START + 30));
+            }
         }
     }
 
@@ -229,13 +254,16 @@ class KeepingTest {
             cluster.next = START + 30;
             History history = cluster.start("a");
             assertHasEachWindowOnce(cluster, "a", START);
-            cluster.clockAhead = 3;
+            cluster.clockAhead = 4;
             Question question = history.questions()
-                    .ask("SELECT DISTINCT window_time FROM pings", Questions.Wanted.ROWS, Asker.STAFF);
-            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE window_time < now() - INTERVAL '3 s'"))
+                    .ask(
+                            "SELECT DISTINCT window_time FROM pings WHERE window_time < now() - INTERVAL '1 s'",
+                            Questions.Wanted.ROWS,
+                            Asker.STAFF);
+            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE window_time < now() - INTERVAL '4 s'"))
                     .containsExactly("60");
             assertThat(question.answer).isNotDone();
-            cluster.next += 3;
+            cluster.next += 4;
             assertThat(question.answer.get().rowCount()).isEqualTo(33);
         }
     }

@@ -17,6 +17,7 @@ import dev.braid.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,12 +47,12 @@ class WindowNotesTest {
         assertThat(remarks(cluster, "SELECT sum(n) FROM pings WHERE" + UNTIL.formatted(3)))
                 .isEqualTo(Answer.Remarks.NONE);
         assertThat(remarks(cluster, "SELECT sum(n) FROM pings WHERE" + UNTIL.formatted(5)))
-                .isEqualTo(new Answer.Remarks(none, none, pings));
+                .isEqualTo(new Answer.Remarks(none, none, pings, Map.of()));
         for (String sql : List.of(
                 "SELECT * FROM pings",
                 "SELECT max(n) FROM pings",
                 "SELECT sum(n) FROM pings WHERE window_more_rows = 0"))
-            assertThat(remarks(cluster, sql)).as(sql).isEqualTo(new Answer.Remarks(none, pings, pings));
+            assertThat(remarks(cluster, sql)).as(sql).isEqualTo(new Answer.Remarks(none, pings, pings, Map.of()));
         for (String sql : List.of(
                 "SELECT count(*) FROM pings WHERE n < 0",
                 "SELECT avg(n) FROM (SELECT * FROM pings) p",

@@ -80,6 +80,7 @@ public final class RunningNode implements AutoCloseable {
     private final List<FileWatch<?>> watches = new ArrayList<>();
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
+    private @Nullable Gateway servedGateway;
     private volatile @Nullable History history;
     private volatile @Nullable Ingest ingest;
     private volatile @Nullable ClientLoops clientLoops;
@@ -170,6 +171,7 @@ public final class RunningNode implements AutoCloseable {
         History past = startHistory(member);
         var quotas = new Quotas(loop, cluster.live().tenantQuotas(), metrics);
         var gateway = new Gateway(backend, cluster.secrets(), quotas, metrics, past.questions(), server.moves());
+        servedGateway = gateway;
         server.serveWith(gateway);
         var clients = new ClientLoops(loop, server, gateway.clientGateways(), metrics);
         var heap = new HeapToucher();
@@ -266,7 +268,7 @@ public final class RunningNode implements AutoCloseable {
                 loop.heap(),
                 History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
-        control.reportHistory(started::warnings, started::isCopyingRows, started::gaps);
+        control.reportHistory(this::servicesWarnings, started::isCopyingRows, started::gaps);
         member.replicas().readHistoryFrom(started.expiredWindows());
         history = started;
         return started;
@@ -284,8 +286,16 @@ public final class RunningNode implements AutoCloseable {
     private List<Warning> warnings(NodeCore member) {
         var warnings = new ArrayList<>(member.warnings());
         if (alerts != null) warnings.addAll(alerts.warnings());
-        if (history instanceof History open) warnings.addAll(open.warnings());
+        warnings.addAll(servicesWarnings());
         watches.forEach(watch -> warnings.addAll(watch.warnings()));
+        return warnings;
+    }
+
+    /** Those from outside the node's core that `status` shows too. */
+    private List<Warning> servicesWarnings() {
+        var warnings = new ArrayList<Warning>();
+        if (history instanceof History open) warnings.addAll(open.warnings());
+        if (servedGateway != null) warnings.addAll(servedGateway.warnings());
         return warnings;
     }
 

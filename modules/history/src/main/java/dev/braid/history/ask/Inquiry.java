@@ -173,13 +173,13 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
 
     /** Some console may have shown any window that had ended when the question came. Those that don't come in time are a gap. */
     private void awaitNewest(QuestionInputs outline, long nowMillis) throws IOException, InterruptedException {
-        long sinceNanos = System.nanoTime();
-        while (relations.awaitsWindows(outline, nowMillis, asker, caps.patience())) {
-            long waitedMillis = (System.nanoTime() - sinceNanos) / 1_000_000;
+        long sinceNanos = System.nanoTime(), waitedMillis = 0;
+        while (relations.awaitsWindows(outline, nowMillis, waitedMillis, asker, caps.patience())) {
             if (waitedMillis > caps.patience().toMillis()) return;
             seat.leave();
             effort.stopIfCancelled();
             Thread.sleep(POLL_MILLIS + waitedMillis / 20);
+            waitedMillis = (System.nanoTime() - sinceNanos) / 1_000_000;
         }
     }
 }

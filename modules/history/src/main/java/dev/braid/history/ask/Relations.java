@@ -53,8 +53,11 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return Objects.requireNonNull(view.catalog());
     }
 
-    /** Whether the question could read a window that has yet to come, and may well come soon. */
-    boolean awaitsWindows(QuestionInputs outline, long nowMillis, Asker asker, Duration patience)
+    /**
+     * Whether the question could read a window that has yet to come, and may well come soon. One that reaches the newest
+     * window waits only until a console would call the query stale.
+     */
+    boolean awaitsWindows(QuestionInputs outline, long nowMillis, long waitedMillis, Asker asker, Duration patience)
             throws IOException, InterruptedException {
         for (Past past : live.view(
                         query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()), nowMillis)
@@ -64,6 +67,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
             Span needed = awaitedAt(nowMillis, past).within(bounds);
             long windowsToCome =
                     Math.max(needed.to(), past.awaited().to()) - past.awaited().from();
+            boolean isStale = past.awaited().from()
+                    < past.newest().plan().windowAt(nowMillis + waitedMillis - Windows.DEADLINE_MILLIS);
+            if (isStale && needed.to() == past.awaited().to()) continue;
             if (!past.ended() && needed.hasWindows() && windowsToCome <= patience.toSeconds()) return true;
         }
         return false;
@@ -202,13 +208,15 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 span,
                 gaps,
                 awaitedAt(wish.nowMillis, past),
+                past.awaited().to(),
                 wish.asker.asOwner(past.newest().tenantColumn()),
                 addressesOf(past),
                 past.versions().stream()
                         .map(version -> span.since(version.firstWindow())
                                 .before(Math.min(version.wholeFromWindow(), version.endWindow())))
                         .filter(Span::hasWindows)
-                        .toList());
+                        .toList(),
+                Job.Constraints.NONE);
     }
 
     /** Files have texts, addresses and prefixes alike, so a column that has been several of those is text. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
@@ -12,6 +13,7 @@ import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
@@ -105,9 +107,21 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
                 ONE_WINDOW,
                 List.of(),
                 Span.NEVER,
+                0,
                 asker.asOwner(table.tenantColumn()),
                 Job.Relation.addressesIn(table.definition().columns()),
-                List.of());
+                List.of(),
+                constraintsOf(table.definition()));
+    }
+
+    private static Job.Constraints constraintsOf(TableDefinition table) {
+        List<Field> fields = table.columns().fields();
+        return new Job.Constraints(
+                table.key().stream().map(column -> fields.get(column).name()).toList(),
+                fields.stream()
+                        .filter(field -> !field.nullable())
+                        .map(Field::name)
+                        .toList());
     }
 
     static Unanswered unavailable(KeyedTable table, String reason) {

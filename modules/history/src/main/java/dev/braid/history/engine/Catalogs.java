@@ -1,5 +1,6 @@
 package dev.braid.history.engine;
 
+import static dev.braid.history.engine.Database.name;
 import static dev.braid.history.engine.Database.text;
 import static java.util.stream.Collectors.joining;
 
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The tables that list the relations and their columns, and the functions that go with them. See the scripts. */
 final class Catalogs {
     /** Those of DuckDB's own {@code information_schema} that show no path and no setting. */
-    private static final Set<String> STANDARD = Set.of("tables", "columns", "schemata");
+    private static final Set<String> STANDARD =
+            Set.of("tables", "columns", "schemata", "table_constraints", "key_column_usage");
 
     private static final Map<String, String> TABLES = Macros.read("postgres.sql", "VIEW|TABLE");
     private static final Map<String, String> FUNCTIONS = Macros.read("postgres.sql", "MACRO");
@@ -32,6 +34,7 @@ final class Catalogs {
             "current_schema",
             "current_schemas",
             "current_catalog",
+            "current_database",
             "current_user",
             "session_user",
             "current_role",
@@ -76,7 +79,13 @@ final class Catalogs {
     }
 
     /** Creates those that a question names. */
-    static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
+    static void create(Database database, Syntax question, List<Job.Relation> relations)
+            throws SQLException, IOException {
+        database.execute("ATTACH ':memory:' AS braid; CREATE SCHEMA braid.public; USE braid.public; DETACH memory");
+        for (Job.Relation relation : relations) {
+            if (relation.kind() == Job.Kind.TABLE) database.execute(declarationOf(relation));
+            else new View(database, relation).create(new AddedColumns(database, List.of()));
+        }
         List<String> statements = Stream.concat(
                         question.catalogNames().stream().map(TABLES::get),
                         question.functions().stream().map(FUNCTIONS::get))
@@ -86,22 +95,38 @@ final class Catalogs {
         for (String statement : statements) database.execute(statement);
     }
 
+    private static String declarationOf(Job.Relation table) {
+        Job.Constraints constraints = table.constraints();
+        String columns = table.columns().stream()
+                .map(column -> name(Scans.storedName(column.name())) + " " + column.type()
+                        + (constraints.notNull().contains(column.name()) ? " NOT NULL" : ""))
+                .collect(joining(", "));
+        String key = constraints.key().stream()
+                .map(column -> name(Scans.storedName(column)))
+                .collect(joining(", "));
+        return "CREATE TABLE " + name(table.name()) + " (" + columns + ", PRIMARY KEY (" + key + "))";
+    }
+
     private static void list(Database database, List<Job.Relation> relations) throws SQLException {
         var rows = new ArrayList<String>();
         for (Job.Relation relation : relations) {
             // The same in every question, since clients look a name up and then ask by its number.
             String table = Integer.toUnsignedLong(relation.name().hashCode()) + ", " + text(relation.name());
             int place = 1;
-            if (relation.kind() == Job.Kind.RESULTS) rows.add(row(table, Scans.TIME, place++, ValueType.TIMESTAMPTZ));
+            if (relation.kind() == Job.Kind.RESULTS)
+                rows.add(row(table, Scans.TIME, place++, ValueType.TIMESTAMPTZ, false, 0));
             for (StoredColumn column : relation.columns())
                 rows.add(row(
                         table,
                         Scans.nameIn(relation.kind(), column.name()),
                         place++,
-                        relation.addresses().getOrDefault(column.name(), ValueType.ofDuckDb(column.type()))));
+                        relation.addresses().getOrDefault(column.name(), ValueType.ofDuckDb(column.type())),
+                        relation.constraints().notNull().contains(column.name()),
+                        relation.constraints().key().indexOf(column.name()) + 1));
         }
         database.execute(
-                "CREATE TEMP TABLE braid_columns (table_oid BIGINT, table_name TEXT, column_name TEXT, place INT, type_oid BIGINT)");
+                "CREATE TEMP TABLE braid_columns (table_oid BIGINT, table_name TEXT, column_name TEXT, place SMALLINT, type_oid BIGINT,"
+                        + " not_null BOOLEAN, key_place SMALLINT)");
         if (!rows.isEmpty()) database.execute("INSERT INTO braid_columns VALUES " + String.join(", ", rows));
         database.execute(Stream.of(ValueType.values())
                 .map(type -> "(" + type.oid + ", " + text(type.name().toLowerCase(Locale.ROOT)) + ", "
@@ -110,7 +135,8 @@ final class Catalogs {
                         ", ", "CREATE TEMP TABLE braid_types AS FROM (VALUES ", ") t(oid, typname, sql_name)")));
     }
 
-    private static String row(String table, String column, int place, ValueType type) {
-        return "(" + table + ", " + text(column) + ", " + place + ", " + type.oid + ")";
+    private static String row(String table, String column, int place, ValueType type, boolean notNull, int keyPlace) {
+        return "(" + table + ", " + text(column) + ", " + place + ", " + type.oid + ", " + notNull + ", " + keyPlace
+                + ")";
     }
 }

@@ -7,20 +7,41 @@ import dev.braid.history.store.Span;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Refuses a question that could read a window of results which the node lacks. Wherever it reads such a relation, the
  * conditions that are on that relation's time alone are tried on each second of each gap.
  */
 record GapCheck(Database database, List<Job.Relation> relations) {
-    void check(Syntax syntax) throws SQLException {
+    private static final long MICROS = 1_000_000;
+
+    /** A question up to the present does without the windows that are overdue. Gives the first of those, by query. */
+    Map<String, Long> check(Syntax syntax) throws SQLException {
+        var stale = new TreeMap<String, Long>();
         for (Reading reading : Reading.allIn(syntax))
             for (Job.Relation relation : relations) {
                 if (!relation.name().equalsIgnoreCase(reading.name())) continue;
                 for (Span gap : relation.gaps()) if (reaches(database, reading, gap)) throw lack(relation, gap);
-                if (reaches(database, reading, relation.awaited())) throw behind(relation);
+                if (!reaches(database, reading, relation.awaited())) continue;
+                long due = relation.dueBefore();
+                if (reaches(database, reading, relation.awaited().since(due)) || !isUpToThePresent(reading, due))
+                    throw behind(relation);
+                stale.put(relation.name(), relation.awaited().from());
             }
+        return stale;
+    }
+
+    /** A dashboard's present may have been in the second before. A report on the hour that has just ended takes all of that second. */
+    private boolean isUpToThePresent(Reading reading, long due) throws SQLException {
+        return admits(reading, due * MICROS)
+                || (admits(reading, (due - 1) * MICROS) && !admits(reading, due * MICROS - 1));
+    }
+
+    private boolean admits(Reading reading, long micros) throws SQLException {
+        return admitsAny(database, reading, "(SELECT make_timestamptz(" + micros + ") AS " + Scans.TIME + ")");
     }
 
     static boolean reaches(Database database, Reading reading, Span gap) throws SQLException {
@@ -28,11 +49,13 @@ record GapCheck(Database database, List<Job.Relation> relations) {
         Span near = gap.within(QuestionSpans.of(database, reading, Scans.TIME));
         String seconds =
                 "(SELECT to_timestamp(range) AS " + Scans.TIME + " FROM range(" + near.from() + ", " + near.to() + "))";
-        return near.hasWindows()
-                && database.value(
-                                "SELECT 1" + reading.filter(database, seconds, reading.conditionsOn(Set.of(Scans.TIME)))
-                                        + " LIMIT 1")
-                        != null;
+        return near.hasWindows() && admitsAny(database, reading, seconds);
+    }
+
+    /** Whether some of these rows pass the conditions that are on the time alone. */
+    static boolean admitsAny(Database database, Reading reading, String rows) throws SQLException {
+        String passing = reading.filter(database, rows, reading.conditionsOn(Set.of(Scans.TIME)));
+        return database.value("SELECT 1" + passing + " LIMIT 1") != null;
     }
 
     private static Unanswered behind(Job.Relation relation) {

@@ -23,6 +23,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one question, in a database that has a view of each relation and nothing else. */
@@ -40,16 +41,13 @@ record Selection(Database database, Database parser, Job.Select job) {
         confine();
         try (PreparedStatement statement =
                 database.prepare(job.split() instanceof Split split ? split.sql() : translation.sql())) {
-            new GapCheck(database, job.relations()).check(question.syntax());
-            Answer.Remarks remarks = new WindowNotes(database, job.relations()).of(question);
+            Map<String, Long> stale = new GapCheck(database, job.relations()).check(question.syntax());
+            Answer.Remarks remarks = new WindowNotes(database, job.relations()).of(question, stale);
             return run(statement, translation.columns()).with(remarks);
         }
     }
 
     private Answer aboutCatalog(Syntax syntax) throws SQLException, IOException {
-        for (Job.Relation relation : job.relations()) {
-            var _ = new View(database, relation).create(new AddedColumns(database, List.of()));
-        }
         Catalogs.create(database, syntax, job.relations());
         confine();
         try (PreparedStatement statement = database.prepare(job.text().sql())) {

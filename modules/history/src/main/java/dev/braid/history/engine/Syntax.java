@@ -31,7 +31,7 @@ final class Syntax {
 
     /** Those that read settings or DuckDB's catalog, or take SQL as text. */
     private static final Pattern FORBIDDEN_FUNCTIONS = Pattern.compile(
-            "current_setting|getenv|getvariable|write_log|stats|get_block_size|json_(de)?serialize_.*|pg_get_(view|constraint)def");
+            "current_setting|getenv|getvariable|write_log|stats|get_block_size|json_(de)?serialize_.*|pg_get_viewdef");
 
     private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
 

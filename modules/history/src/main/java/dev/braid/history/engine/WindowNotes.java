@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,7 +18,7 @@ record WindowNotes(Database database, List<Job.Relation> relations) {
     private static final String CUT = Dialect.MORE_ROWS + " > 0";
     private static final String PARTIAL = "window_partial";
 
-    Answer.Remarks of(Translated question) throws SQLException, IOException {
+    Answer.Remarks of(Translated question, Map<String, Long> stale) throws SQLException, IOException {
         Set<String> cut = new TreeSet<>(), partial = new TreeSet<>();
         for (Reading reading : Reading.allIn(question.syntax()))
             for (Job.Relation relation : relations) {
@@ -33,7 +34,7 @@ record WindowNotes(Database database, List<Job.Relation> relations) {
                             + " were cut, so a sum or a count would lack their further rows. Rule them out by window_time, or"
                             + " allow for them by naming " + Dialect.MORE_ROWS + ", as in: WHERE " + Dialect.MORE_ROWS
                             + " = 0");
-        return new Answer.Remarks(List.of(), List.copyOf(cut), List.copyOf(partial));
+        return new Answer.Remarks(List.of(), List.copyOf(cut), List.copyOf(partial), stale);
     }
 
     /** A window with no rows has no line in a Parquet file, but the catalog knows. */
@@ -48,13 +49,6 @@ record WindowNotes(Database database, List<Job.Relation> relations) {
                 : List.of("FROM public." + Database.name(relation.name()));
         var windows = new ArrayList<String>();
         for (String rows : sources) windows.add("SELECT " + Scans.TIME + " FROM (" + rows + ") WHERE " + note);
-        return !windows.isEmpty()
-                && database.value("SELECT 1"
-                                + reading.filter(
-                                        database,
-                                        "(" + Scans.union(windows) + ")",
-                                        reading.conditionsOn(Set.of(Scans.TIME)))
-                                + " LIMIT 1")
-                        != null;
+        return !windows.isEmpty() && GapCheck.admitsAny(database, reading, "(" + Scans.union(windows) + ")");
     }
 }

@@ -3,6 +3,8 @@ package dev.braid.history.job;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,10 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, Remarks 
      *
      * @param cut the queries of which one had {@code more_rows}
      * @param partial those of which one was partial
+     * @param stale those whose newest windows are overdue, each with the first that the answer lacks
      */
-    public record Remarks(List<String> leftOutSites, List<String> cut, List<String> partial) {
-        public static final Remarks NONE = new Remarks(List.of(), List.of(), List.of());
+    public record Remarks(List<String> leftOutSites, List<String> cut, List<String> partial, Map<String, Long> stale) {
+        public static final Remarks NONE = new Remarks(List.of(), List.of(), List.of(), Map.of());
     }
 
     public Answer(List<Column> columns, int rowCount, byte[] values) {
@@ -38,7 +41,7 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, Remarks 
     }
 
     public Answer leavingOut(List<String> sites) {
-        return with(new Remarks(sites, remarks.cut, remarks.partial));
+        return with(new Remarks(sites, remarks.cut, remarks.partial, remarks.stale));
     }
 
     public List<String> leftOutSites() {
@@ -67,6 +70,9 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, Remarks 
         out.varint(rowCount).bytes(values);
         for (List<String> names : List.of(remarks.leftOutSites, remarks.cut, remarks.partial))
             out.list(names, WireWriter::text);
+        out.list(
+                List.copyOf(remarks.stale.entrySet()),
+                (_, end) -> out.text(end.getKey()).varint(end.getValue()));
     }
 
     public static Answer readFrom(WireReader in) {
@@ -75,6 +81,16 @@ public record Answer(List<Column> columns, int rowCount, byte[] values, Remarks 
                 columns,
                 in.bounded(Integer.MAX_VALUE),
                 in.bytes(),
-                new Remarks(in.list(WireReader::text), in.list(WireReader::text), in.list(WireReader::text)));
+                new Remarks(
+                        in.list(WireReader::text),
+                        in.list(WireReader::text),
+                        in.list(WireReader::text),
+                        readStale(in)));
+    }
+
+    private static Map<String, Long> readStale(WireReader in) {
+        var stale = new TreeMap<String, Long>();
+        for (var end : in.list(_ -> Map.entry(in.text(), in.varint()))) stale.put(end.getKey(), end.getValue());
+        return stale;
     }
 }

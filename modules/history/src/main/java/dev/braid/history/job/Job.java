@@ -54,8 +54,10 @@ public sealed interface Job {
      * @param span the files' other rows don't count
      * @param gaps the parts of the span that no file has
      * @param awaited the windows after the span that have ended, and that other nodes may have
+     * @param dueBefore later windows still wait for late rows
      * @param addresses the columns that are inet or cidr, which files have as text
      * @param partial the windows that are so, as far as the catalog still knows
+     * @param constraints only a table has any
      */
     record Relation(
             Kind kind,
@@ -65,9 +67,11 @@ public sealed interface Job {
             Span span,
             List<Span> gaps,
             Span awaited,
+            long dueBefore,
             @Nullable Owner owner,
             Map<String, ValueType> addresses,
-            List<Span> partial) {
+            List<Span> partial,
+            Constraints constraints) {
         /** A stream's rows. */
         public static Relation ofStream(
                 String name,
@@ -76,7 +80,18 @@ public sealed interface Job {
                 Span span,
                 Map<String, ValueType> addresses) {
             return new Relation(
-                    Kind.RAW_ROWS, name, columns, files, span, List.of(), Span.NEVER, null, addresses, List.of());
+                    Kind.RAW_ROWS,
+                    name,
+                    columns,
+                    files,
+                    span,
+                    List.of(),
+                    Span.NEVER,
+                    0,
+                    null,
+                    addresses,
+                    List.of(),
+                    Constraints.NONE);
         }
 
         public static Map<String, ValueType> addressesIn(Schema schema) {
@@ -86,6 +101,11 @@ public sealed interface Job {
                 else if (field.type().equals(Type.CIDR)) addresses.put(field.name(), ValueType.CIDR);
             return addresses;
         }
+    }
+
+    /** The columns of a primary key, and those that can't be null. */
+    record Constraints(List<String> key, List<String> notNull) {
+        public static final Constraints NONE = new Constraints(List.of(), List.of());
     }
 
     /** Only the rows with this tenant in this column can be seen. */

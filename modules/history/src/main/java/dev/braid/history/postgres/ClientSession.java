@@ -39,7 +39,14 @@ final class ClientSession {
 
         record Unasked(Prepared source, String sql, List<Integer> formats) implements Bound {}
 
-        record Answered(Prepared source, Portal portal) implements Bound {}
+        record Declaring(Declaration cursor, Unasked question) implements Bound {}
+
+        /** @param outlivesTransaction as a cursor does that was declared WITH HOLD */
+        record Answered(Prepared source, Portal portal, boolean outlivesTransaction) implements Bound {
+            Answered(Prepared source, Portal portal) {
+                this(source, portal, false);
+            }
+        }
     }
 
     private final Wire wire;
@@ -120,10 +127,14 @@ final class ClientSession {
     }
 
     private void ready() throws IOException {
-        if (transaction.state() == Transaction.State.IMPLICIT) portals.clear();
+        if (transaction.state() == Transaction.State.IMPLICIT) endPortals();
         repliedNanos = System.nanoTime();
         wire.send('Z', out -> out.write(transaction.state().letter));
         wire.flush();
+    }
+
+    private void endPortals() {
+        portals.removeIf(bound -> !(bound instanceof Bound.Answered answered && answered.outlivesTransaction()));
     }
 
     private boolean attempt(char type, ByteBuffer message) throws IOException {
@@ -218,7 +229,8 @@ final class ClientSession {
     private void settleTypes(Prepared prepared) {
         List<Integer> types = prepared.types();
         if (!types.contains(Argument.UNTYPED)) return;
-        ClientStatement statement = prepared.statement();
+        ClientStatement written = prepared.statement();
+        ClientStatement statement = Declaration.in(written) instanceof Declaration cursor ? cursor.question() : written;
         if (isChange(statement)) {
             prepared.settleTypes(new ChangeStatement(statement, visit::columnsOf).parameterTypes());
             return;
@@ -249,7 +261,7 @@ final class ClientSession {
 
     private void describe(char kind, String name) throws IOException {
         if (kind == 'P') {
-            if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal)) {
+            if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal, boolean _)) {
                 source.tell(portal.columns());
                 portal.describe(wire);
             } else wire.send('n');
@@ -262,7 +274,7 @@ final class ClientSession {
         Portal empty = switch (bound(prepared, prepared.statement(), nulls, List.of())) {
             case Bound.Unasked unasked -> new Portal(ask(unasked.sql(), Questions.Wanted.COLUMNS), List.of());
             case Bound.Answered answered -> answered.portal();
-            case Bound.Commanding _, Bound.Changing _ -> new Portal(Answer.NONE, List.of());
+            case Bound.Commanding _, Bound.Changing _, Bound.Declaring _ -> new Portal(Answer.NONE, List.of());
         };
         wire.send('t', out -> {
             out.writeShort(prepared.types().size());
@@ -273,7 +285,7 @@ final class ClientSession {
     }
 
     private void execute(String name, int mostRows) throws IOException {
-        if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal)) {
+        if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal, boolean _)) {
             transaction.requireUnfailed();
             visit.checkToken();
             if (!portal.isDescribed()) source.requireAsTold(portal.columns());
@@ -283,8 +295,20 @@ final class ClientSession {
         Bound once = portals.get(name);
         portals.remove(name);
         if (once instanceof Bound.Changing(Change change)) wire.completeLater(transaction.add(change));
+        else if (once instanceof Bound.Declaring declaring) declare(declaring);
         else if (once instanceof Bound.Commanding(Command.Empty _)) wire.send('I');
         else if (once instanceof Bound.Commanding(Command command)) wire.complete(obey(command));
+    }
+
+    /** A cursor is a portal, and holds its whole answer. */
+    private void declare(Bound.Declaring declaring) throws IOException {
+        Declaration cursor = declaring.cursor();
+        transaction.requireUnfailed();
+        if (!cursor.withHold() && transaction.state() == Transaction.State.IMPLICIT)
+            throw new Unanswered(Cause.BAD_SQL, "declare a cursor after BEGIN, or WITH HOLD");
+        if (portals.has(cursor.name())) throw new Unanswered(Cause.BAD_SQL, "the cursor " + cursor.name() + " exists");
+        hold(cursor.name(), answer(declaring.question(), cursor.withHold()));
+        wire.complete("DECLARE CURSOR");
     }
 
     /** Gives the tag of its reply. */
@@ -295,7 +319,7 @@ final class ClientSession {
             case Command.End(boolean commits, boolean chains) -> {
                 if (transaction.state() == Transaction.State.IMPLICIT && !chains)
                     wire.warn("25P01", "there is no transaction in progress");
-                portals.clear();
+                endPortals();
                 if (!transaction.end(commits, chains)) return "ROLLBACK";
             }
             case Command.Savepoint(String name) -> transaction.save(name);
@@ -307,7 +331,10 @@ final class ClientSession {
                 if (deallocate.name() instanceof String name) statements.remove(name);
                 else statements.clear();
             }
-            case Command.CloseAll _ -> portals.clear();
+            case Command.Close close -> {
+                if (close.cursor() instanceof String name) portals.remove(name);
+                else portals.clear();
+            }
             case Command.DiscardAll _ -> {
                 if (!transaction.isEmpty())
                     throw new Unanswered(Cause.BAD_SQL, "DISCARD ALL can't run in a transaction");
@@ -316,7 +343,7 @@ final class ClientSession {
                 statements.clear();
                 portals.clear();
             }
-            case Command.Moot _, Command.Empty _, Command.Show _ -> {}
+            case Command.Moot _, Command.Empty _, Command.Show _, Command.Fetch _ -> {}
         }
         return Command.tagOf(command);
     }
@@ -339,14 +366,25 @@ final class ClientSession {
 
     private Bound bound(Prepared source, ClientStatement written, List<Argument> arguments, List<Integer> formats) {
         if (Command.FIRST_WORDS.contains(written.firstWord())) {
-            Command command = Command.of(written);
-            return command instanceof Command.Show(String name)
-                    ? new Bound.Answered(
+            return switch (Command.of(written)) {
+                case Command.Show(String name) ->
+                    new Bound.Answered(
                             source,
-                            new Portal(Answer.ofTexts(name, List.of(transaction.show(name))), formats, _ -> "SHOW"))
-                    : new Bound.Commanding(command);
+                            new Portal(Answer.ofTexts(name, List.of(transaction.show(name))), formats, _ -> "SHOW"));
+                case Command.Fetch(String name, int rows) -> {
+                    if (!(answered(name) instanceof Bound.Answered cursor))
+                        throw new Unanswered(Cause.BAD_SQL, name + " gives no rows");
+                    yield new Bound.Answered(source, cursor.portal().fetch(rows, formats));
+                }
+                case Command command -> new Bound.Commanding(command);
+            };
         }
         transaction.requireUnfailed();
+        if (Declaration.in(written) instanceof Declaration cursor) {
+            if (!(bound(source, cursor.question(), arguments, List.of()) instanceof Bound.Unasked question))
+                throw new Unanswered(Cause.BAD_SQL, "a cursor needs a SELECT");
+            return new Bound.Declaring(cursor, question);
+        }
         if (TypeLookUp.is(written) && arguments.size() == 1)
             return new Bound.Answered(source, new Portal(TypeLookUp.answer(arguments.getFirst()), formats));
         boolean lacksEscapes = isChange(written)
@@ -361,31 +399,32 @@ final class ClientSession {
     }
 
     private void hold(String name, Bound bound) {
-        portals.put(
-                name,
-                bound,
-                switch (bound) {
-                    case Bound.Commanding(Command command) ->
-                        2 * command.toString().length();
-                    case Bound.Unasked unasked ->
-                        2 * (unasked.sql().length() + unasked.source().text.length())
-                                + 8 * unasked.formats().size();
-                    case Bound.Changing(Change change) -> 2 * change.length();
-                    case Bound.Answered answered -> 2 * answered.source().text.length();
-                });
+        portals.put(name, bound, bytesOf(bound));
+    }
+
+    private static int bytesOf(Bound bound) {
+        return switch (bound) {
+            case Bound.Declaring declaring -> 2 * bytesOf(declaring.question());
+            case Bound.Commanding(Command command) -> 2 * command.toString().length();
+            case Bound.Unasked unasked ->
+                2 * (unasked.sql().length() + unasked.source().text.length())
+                        + 8 * unasked.formats().size();
+            case Bound.Changing(Change change) -> 2 * change.length();
+            case Bound.Answered answered ->
+                answered.portal().bytes() + 2 * answered.source().text.length();
+        };
     }
 
     /** The portal, once any question of it has been asked. */
     private Bound answered(String name) {
-        if (portals.get(name) instanceof Bound.Unasked(Prepared source, String sql, List<Integer> formats)) {
-            transaction.beforeReading(sql);
-            Answer answer = ask(sql, Questions.Wanted.ROWS);
-            portals.put(
-                    name,
-                    new Bound.Answered(source, new Portal(answer, formats)),
-                    answer.values().length + 2 * source.text.length());
-        }
+        if (portals.get(name) instanceof Bound.Unasked question) hold(name, answer(question, false));
         return portals.get(name);
+    }
+
+    private Bound.Answered answer(Bound.Unasked question, boolean outlivesTransaction) {
+        transaction.beforeReading(question.sql());
+        var portal = new Portal(ask(question.sql(), Questions.Wanted.ROWS), question.formats());
+        return new Bound.Answered(question.source(), portal, outlivesTransaction);
     }
 
     private Answer ask(String sql, Questions.Wanted wanted) {

@@ -154,8 +154,15 @@ record ClientStatement(List<String> tokens) {
                 for (at += 4; at < tokens.size() && !tokens.get(at).equals(")"); at++) sql.append(tokens.get(at));
                 at++;
             } else if (spells(at, "collate", BLANK, "pg_catalog", ".", "default")) at += 5;
-            else if (spells(at, "pg_catalog", ".")) at += 2;
-            else if (OBJECT_TYPES.contains(tokens.get(at))
+            else if (spells(at, "pg_catalog", ".") || spells(at, "information_schema", ".", "_pg_expandarray")) at += 2;
+            else if (spells(at, ".", "indkey", "[")) {
+                // PostgreSQL counts these from 0.
+                sql.append(".indkey[1 + ");
+                at += 3;
+            } else if (spells(at, "json_build_object", "(") && words().contains("pg_sequence")) {
+                sql.append("json_object");
+                at++;
+            } else if (OBJECT_TYPES.contains(tokens.get(at))
                     && (spells(at - 1, ":") || spells(at - 2, "pg_catalog") || spells(at - 2, "as"))) {
                 sql.append("text");
                 at++;

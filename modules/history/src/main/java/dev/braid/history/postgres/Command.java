@@ -4,6 +4,7 @@ import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -28,6 +29,7 @@ sealed interface Command {
             "deallocate",
             "discard",
             "close",
+            "fetch",
             "unlisten");
 
     record Empty() implements Command {}
@@ -53,7 +55,10 @@ sealed interface Command {
     /** @param name null for all */
     record Deallocate(@Nullable String name) implements Command {}
 
-    record CloseAll() implements Command {}
+    /** @param cursor null for all */
+    record Close(@Nullable String cursor) implements Command {}
+
+    record Fetch(String cursor, int rows) implements Command {}
 
     record DiscardAll() implements Command {}
 
@@ -77,7 +82,8 @@ sealed interface Command {
             case ResetAll _ -> "RESET";
             case Show _ -> "SHOW";
             case Deallocate deallocate -> deallocate.name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
-            case CloseAll _ -> "CLOSE CURSOR ALL";
+            case Close close -> close.cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
+            case Fetch _ -> "FETCH";
             case DiscardAll _ -> "DISCARD ALL";
             case Empty _ -> "";
         };
@@ -86,7 +92,7 @@ sealed interface Command {
     /** Reads tokens that have one space between them. */
     final class Grammar {
         private static final int MOST_CHARACTERS = 1000;
-        private static final String NAME = "([\\p{L}_][\\p{L}\\p{N}_$]*|\"[^\"]+\")";
+        static final String NAME = "([\\p{L}_][\\p{L}\\p{N}_$]*|\"[^\"]+\")";
         private static final String WORK = "(?: work| transaction)?";
         private static final String MODE =
                 "(?:isolation level (?:serializable|repeatable read|read (?:un)?committed)|read only|read write|(?:not )?deferrable)";
@@ -137,7 +143,15 @@ sealed interface Command {
                 new Form(
                         "discard (plans|sequences|temp)",
                         it -> new Moot(it.group().toUpperCase(Locale.ROOT))),
-                new Form("close all", _ -> new CloseAll()),
+                new Form("close all", _ -> new Close(null)),
+                new Form("close " + NAME, it -> new Close(ClientStatement.nameOf(it.group(1)))),
+                new Form(
+                        "fetch (?:next |(?:forward )?(?:(all) |([1-9]\\d{0,8}) )?)(?:from |in )?" + NAME,
+                        it -> new Fetch(
+                                ClientStatement.nameOf(it.group(3)),
+                                it.group(1) != null
+                                        ? Integer.MAX_VALUE
+                                        : Integer.parseInt(Objects.requireNonNullElse(it.group(2), "1")))),
                 new Form("unlisten \\*", _ -> new Moot("UNLISTEN")));
 
         private Grammar() {}

@@ -4,7 +4,9 @@ import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.platform.Heap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** What a session keeps by name, charged to the memory that all sessions share. */
 final class Held<T> {
@@ -42,6 +44,14 @@ final class Held<T> {
 
     void remove(String name) {
         if (entries.remove(name) instanceof Entry<T> entry) release(entry.bytes());
+    }
+
+    boolean has(String name) {
+        return entries.containsKey(name);
+    }
+
+    void removeIf(Predicate<T> unwanted) {
+        for (String name : List.copyOf(entries.keySet())) if (unwanted.test(get(name))) remove(name);
     }
 
     void clear() {

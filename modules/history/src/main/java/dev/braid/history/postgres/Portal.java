@@ -3,6 +3,7 @@ package dev.braid.history.postgres;
 import dev.braid.history.job.Answer;
 import dev.braid.wire.WireReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -10,11 +11,21 @@ import java.util.function.IntFunction;
 final class Portal {
     private static final int BINARY = 1;
 
+    /** A cursor shares it with its fetches. */
+    private static final class Position {
+        final WireReader values;
+        int sent;
+
+        Position(Answer answer) {
+            values = new WireReader(answer.values());
+        }
+    }
+
     private final Answer answer;
     private final List<Integer> formats;
-    private final WireReader values;
+    private final Position position;
     private final IntFunction<String> tag;
-    private int sent;
+    private int allowance = Integer.MAX_VALUE;
     private boolean isDescribed;
 
     Portal(Answer answer, List<Integer> formats) {
@@ -23,10 +34,25 @@ final class Portal {
 
     /** @param tag that of its last reply, by the rows in it */
     Portal(Answer answer, List<Integer> formats, IntFunction<String> tag) {
+        this(answer, formats, tag, new Position(answer));
+    }
+
+    private Portal(Answer answer, List<Integer> formats, IntFunction<String> tag, Position position) {
         this.tag = tag;
         this.answer = answer;
         this.formats = formats;
-        values = new WireReader(answer.values());
+        this.position = position;
+    }
+
+    /** Takes up to so many of this one's next rows, as it is executed. */
+    Portal fetch(int rows, List<Integer> inFormats) {
+        var fetch = new Portal(answer, inFormats, count -> "FETCH " + count, position);
+        fetch.allowance = rows;
+        return fetch;
+    }
+
+    int bytes() {
+        return answer.values().length;
     }
 
     /** No format means text, and one is for all. */
@@ -64,7 +90,7 @@ final class Portal {
 
     /** @param most or 0 for all */
     void sendRows(Wire wire, int most) throws IOException {
-        if (sent == 0) {
+        if (position.sent == 0) {
             warn(wire, "some of the windows left out %s", answer.remarks().leftOutSites());
             warn(
                     wire,
@@ -74,20 +100,26 @@ final class Portal {
                     wire,
                     "some of the windows of %s were partial",
                     answer.remarks().partial());
+            for (var end : answer.remarks().stale().entrySet())
+                wire.warn(
+                        "01000",
+                        end.getKey() + " is stale, and its results end at " + Instant.ofEpochSecond(end.getValue()));
         }
-        int count = most > 0 ? Math.min(most, answer.rowCount() - sent) : answer.rowCount() - sent;
-        for (int row = 0; row < count; row++, sent++)
+        int left = Math.min(allowance, answer.rowCount() - position.sent);
+        int count = most > 0 ? Math.min(most, left) : left;
+        allowance -= count;
+        for (int row = 0; row < count; row++, position.sent++)
             wire.send('D', out -> {
                 out.writeShort(answer.columns().size());
                 for (int i = 0; i < answer.columns().size(); i++) {
-                    if (Answer.readValue(values) instanceof String text) {
+                    if (Answer.readValue(position.values) instanceof String text) {
                         byte[] bytes = Values.encode(answer.columns().get(i).type(), text, isBinary(formats, i));
                         out.writeInt(bytes.length);
                         out.write(bytes);
                     } else out.writeInt(-1);
                 }
             });
-        if (sent < answer.rowCount()) wire.send('s');
+        if (count < left) wire.send('s');
         else wire.complete(tag.apply(count));
     }
 
