@@ -19,6 +19,9 @@ public interface OpenWindow {
         throw new UnsupportedOperationException("this stage can't be divided");
     }
 
+    /** Does what all peeks at these rows have in common. Several may then run at once, until it changes. */
+    default void sort() {}
+
     /** Drops what it has scanned, and is then ready for any window. */
     default void clear() {}
 

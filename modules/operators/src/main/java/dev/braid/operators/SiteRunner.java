@@ -26,7 +26,7 @@ public interface SiteRunner extends OpenWindow {
 
     /**
      * As {@link #encoders}, for what has been scanned so far, which stays as it is and may then take more. Several runners may
-     * peek at a shared scan at once, while nothing else uses it.
+     * peek at a shared scan at once if it is {@linkplain #sort sorted}.
      *
      * @param from this runner, or a shared scan for its stage
      */

@@ -10,9 +10,12 @@ import dev.braid.frame.Type;
 import dev.braid.operators.PlanBuilder.Rel;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Match;
+import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.vector.Limits;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,14 +44,43 @@ class DividedStageTest {
                 7000);
     }
 
+    /** The projection gives the stage a table of its own. */
     @Test
     void sumsThatCancelOutWithinAShareStillTakeRoom() {
+        Rel rows = builder.project(scan, List.of(scan.ref(0), scan.ref(1), scan.ref(2)));
         assertStrainedAlike(
                 builder.aggregate(
-                        scan,
-                        List.of(scan.ref(1)),
-                        List.of(AggregateCall.of(AggregateCall.Kind.SUM, Type.DOUBLE, scan.ref(2)))),
+                        rows,
+                        List.of(rows.ref(1)),
+                        List.of(AggregateCall.of(AggregateCall.Kind.SUM, Type.DOUBLE, rows.ref(2)))),
                 500_000);
+    }
+
+    @Test
+    void aStageIsStrainedByItsOwnGroupsWhicheverOthersShareItsScan() {
+        List<Expr> key = List.of(scan.ref(1));
+        List<AggregateCall> values = List.of(
+                new AggregateCall(AggregateCall.Kind.COUNT, List.of(scan.ref(2)), true, null, null, Type.BIGINT));
+        var runners = new ArrayList<SiteRunner>();
+        for (long most : new long[] {600_000, 1, 2, 3, 4, 700_000}) {
+            var plan = new PlanBuilder();
+            Rel some = plan.filter(plan.scan(SCHEMA), Expr.call(Op.LESS, Type.BOOLEAN, scan.ref(1), Expr.of(most)));
+            plan.endStage(plan.aggregate(some, key, values), 0, List.of());
+            runners.add(Engine.compile(plan.endPlan(plan.finish(plan.input(0, false, 0)), 0, List.of()))
+                    .siteRunner(0, "europe", "ams"));
+        }
+        List<Batch> batches = List.of(batch(0, 700_000));
+        var gauge = new Limits.Gauge();
+        gauge.run(() -> runners.getFirst().run(0, batches));
+        Limits.Strain alone = gauge.take();
+        assertThat(alone.percent()).isPositive();
+
+        OpenWindow shared = Engine.sharedScan(runners);
+        shared.scan(0, batches);
+        gauge.run(() -> runners.getFirst().peek(shared, 0, List.of(KeyRange.ALL)));
+        assertThat(gauge.take()).isEqualTo(alone);
+        gauge.run(() -> runners.get(1).peek(shared, 0, List.of(KeyRange.ALL)));
+        assertThat(gauge.take()).isEqualTo(Limits.Strain.NONE);
     }
 
     private void assertStrainedAlike(Rel output, int keysEach) {

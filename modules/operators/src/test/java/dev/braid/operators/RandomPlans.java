@@ -15,6 +15,7 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -36,6 +37,76 @@ final class RandomPlans {
     /** Joins are left out for large inputs, on which the reference would be slow. */
     static QueryPlan draw(SplittableRandom random, boolean withJoins) {
         return new RandomPlans(random, withJoins).draw();
+    }
+
+    /** An aggregate of the scanned rows that pass some filters. */
+    record Summary(List<Expr> filters, List<Expr> keys, List<AggregateCall> calls) {
+        /** With a projection after the scan, its site stage can't share, and adds each row to a table of its own. */
+        QueryPlan plan(boolean withProjection) {
+            var plan = new PlanBuilder();
+            Rel rows = plan.scan(TestRows.SCHEMA);
+            if (withProjection)
+                rows = plan.project(rows, rows.columns().stream().map(rows::ref).toList());
+            for (Expr filter : filters) rows = plan.filter(rows, filter);
+            Rel partial = plan.aggregate(rows, keys, calls);
+            Rel all = plan.input(plan.endStage(partial, 0, partial.columns()), false, 0);
+            return plan.endPlan(plan.finish(plan.merge(all, all.columns())), 0, List.of());
+        }
+    }
+
+    /** They take their keys, calls and tested values from a few, so that they have much in common. */
+    static List<Summary> drawSummaries(SplittableRandom random, int count) {
+        return new RandomPlans(random, false).summaries(count);
+    }
+
+    private List<Summary> summaries(int count) {
+        Rel scan = plan.scan(TestRows.SCHEMA);
+        List<List<Expr>> keys = Stream.generate(() -> exprs(scan, 0, 3))
+                .limit(random.nextInt(1, 4))
+                .toList();
+        List<AggregateCall> calls = Stream.generate(() -> calls(scan, 1))
+                .limit(3)
+                .flatMap(List::stream)
+                .toList();
+        List<Expr> tested = exprs(scan, 1, 6);
+        List<Expr> common = random.nextBoolean() ? List.of() : List.of(test(tested, 1));
+        var summaries = new ArrayList<Summary>();
+        while (summaries.size() < count) {
+            var filters = new ArrayList<>(common);
+            for (int n = random.nextInt(3); n > 0; n--) filters.add(test(tested, random.nextInt(3)));
+            var own = new ArrayList<AggregateCall>();
+            for (int n = random.nextInt(1, 5); n > 0; n--) {
+                Expr ones = Expr.call(Op.CASE, Type.BIGINT, test(tested, 0), Expr.of(random.nextInt(1, 3)), Expr.of(0));
+                AggregateCall call =
+                        random.nextInt(8) == 0 ? AggregateCall.of(Kind.SUM, Type.BIGINT, ones) : any(calls);
+                own.add(random.nextInt(3) == 0 ? call.where(test(tested, 0)) : call);
+            }
+            summaries.add(new Summary(filters, any(keys), own));
+        }
+        return summaries;
+    }
+
+    private Expr test(List<Expr> tested, int depth) {
+        if (depth > 0) {
+            Op op = any(List.of(Op.AND, Op.OR, Op.OR, Op.NOT, Op.IS_TRUE));
+            Expr first = test(tested, depth - 1);
+            return op == Op.AND || op == Op.OR
+                    ? Expr.call(op, Type.BOOLEAN, first, test(tested, depth - 1))
+                    : Expr.call(op, Type.BOOLEAN, first);
+        }
+        Expr value = any(tested);
+        Op op = any(List.copyOf(EnumSet.range(Op.IS_NULL, Op.IN)));
+        if (op == Op.IS_NULL || op == Op.IS_TRUE) return Expr.call(Op.IS_NULL, Type.BOOLEAN, value);
+        if (op == Op.IN) return Expr.call(op, Type.BOOLEAN, value, comparable(value), comparable(value));
+        return random.nextBoolean()
+                ? Expr.call(op, Type.BOOLEAN, value, comparable(value))
+                : Expr.call(op, Type.BOOLEAN, comparable(value), value);
+    }
+
+    private Expr comparable(Expr value) {
+        List<Type> numbers = List.of(Type.BIGINT, Type.DOUBLE, TestRows.MONEY, Type.decimal(1), Type.decimal(4));
+        if (!numbers.contains(value.type()) || random.nextBoolean()) return literal(value.type());
+        return random.nextBoolean() ? Expr.of(random.nextInt(-1, 5)) : literal(any(numbers));
     }
 
     private QueryPlan draw() {

@@ -7,8 +7,12 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
 
 /**
  * How some aggregate calls keep their state. Calls share parts: a mean, a sum and a count of one column need three
@@ -18,10 +22,10 @@ public final class Aggregation {
     /** A value in a tally: it, its group and its weight. */
     static final int LISTED_VALUE_BYTES = 3 * Long.BYTES;
 
-    private static final Expr TRUE = new Expr.Literal("true", Type.BOOLEAN);
+    public static final Expr TRUE = new Expr.Literal("true", Type.BOOLEAN);
 
     /** The kinds of {@link Accumulator}. */
-    enum Kind {
+    public enum Kind {
         COUNT,
         SUM,
         LEAST,
@@ -29,6 +33,16 @@ public final class Aggregation {
         VALUES,
         DOUBLE_SUM,
         SQUARES
+    }
+
+    /** What one accumulator keeps. A row whose first input is null changes nothing, and a count's input is a condition. */
+    public record Measure(Kind kind, List<Expr> inputs) {
+        public static final Measure ROWS = new Measure(Kind.COUNT, List.of(TRUE));
+
+        /** Whether its state is a list, whose length depends on the values. */
+        public boolean isTally() {
+            return kind == Kind.VALUES || kind == Kind.DOUBLE_SUM || kind == Kind.SQUARES;
+        }
     }
 
     /** An accumulator, with where its inputs start among all inputs, and its columns among all state columns. */
@@ -83,6 +97,26 @@ public final class Aggregation {
 
     public Aggregation(List<AggregateCall> calls) {
         for (AggregateCall call : calls) recipes.add(recipe(call));
+    }
+
+    /** One with no calls, for the states alone. */
+    public static Aggregation of(Collection<Measure> measures) {
+        var aggregation = new Aggregation(List.of());
+        for (Measure it : measures) aggregation.part(it.kind(), it.inputs().toArray(Expr[]::new));
+        return aggregation;
+    }
+
+    /** In the order of the state columns, each with its own. */
+    public SequencedMap<Measure, List<Integer>> measures() {
+        var measures = new LinkedHashMap<Measure, List<Integer>>();
+        for (int p = 0; p < parts.size(); p++) {
+            Part part = parts.get(p);
+            int end = p + 1 < parts.size() ? parts.get(p + 1).stateAt() : stateColumns.size();
+            measures.put(
+                    new Measure(part.kind(), part.inputs()),
+                    IntStream.range(part.stateAt(), end).boxed().toList());
+        }
+        return measures;
     }
 
     /** What {@link States#add} takes. */

@@ -97,6 +97,14 @@ public final class States {
         return entries * Aggregation.LISTED_VALUE_BYTES;
     }
 
+    /** The weight of the longest of its lists of rows' values. */
+    public long largestListWeight() {
+        long most = 0;
+        for (int i = 0; i < parts.length; i++)
+            if (parts[i].kind() == Aggregation.Kind.VALUES) most = Math.max(most, accumulators[i].extraWeight());
+        return most;
+    }
+
     /** See {@link Vector#weight}. */
     public long weight() {
         long bytes = (long) Long.BYTES * width * groups;

@@ -3,6 +3,8 @@ package dev.braid.operators.expr;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +38,19 @@ public final class ExprAnalysis {
                 call.op() == Op.WINDOW_START || call.args().stream().anyMatch(ExprAnalysis::readsWindow);
             case Expr.UserCall call -> call.args().stream().anyMatch(ExprAnalysis::readsWindow);
         };
+    }
+
+    /** Whether it has the same value in every row and window. */
+    public static boolean isConstant(Expr expr) {
+        return !readsWindow(expr)
+                && expr.terms().stream().noneMatch(term -> term instanceof Expr.Ref || term instanceof Expr.UserCall);
+    }
+
+    /** A chunk's worth of a constant's value. */
+    public static Vector constant(Expr expr) {
+        return new Evaluator(List.of(expr), () -> 0)
+                .evaluate(new Chunk(new Vector[0], 1))
+                .column(0);
     }
 
     /** Throws unless each column that it reads has the type that it expects. */

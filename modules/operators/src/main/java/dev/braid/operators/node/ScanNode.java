@@ -23,6 +23,8 @@ public final class ScanNode extends OperatorNode {
     private static final int READ_AHEAD = 32;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int TOUCHED_BYTES = 512;
+    private static final int LONG_ROW_BYTES = 256;
+    private static final int MOST_KEPT_BYTES = 256 << 10;
 
     private static final boolean[] NO_NULLS = new boolean[Chunk.ROWS];
 
@@ -34,6 +36,7 @@ public final class ScanNode extends OperatorNode {
     private final BitSet unread = new BitSet();
     private final BitSet unreadButTime;
     private Rows decoded;
+    private long longRowBytes;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
     private int touched;
@@ -56,14 +59,31 @@ public final class ScanNode extends OperatorNode {
         unreadButTime.clear(0);
     }
 
+    /** The scratch columns of its consumers refer to the texts of their last chunk, which no meter counts. They are then to be made anew. */
+    public boolean hasSeenLongTexts() {
+        return longRowBytes > MOST_KEPT_BYTES;
+    }
+
+    @Override
+    public void advance() {
+        longRowBytes = 0;
+    }
+
+    @Override
+    public void absorb(OperatorNode same) {
+        longRowBytes += ((ScanNode) same).longRowBytes;
+    }
+
     @Override
     public void finish() {
         var within = new ArrayList<Batch>(context.batches.size());
         var straddling = new ArrayList<Batch>();
         long start = Windows.startMillis(context.window);
         long end = Windows.endMillis(context.window);
-        for (Batch batch : context.batches)
+        for (Batch batch : context.batches) {
             (batch.from() >= start && batch.until() <= end ? within : straddling).add(batch);
+            longRowBytes += Math.max(0, batch.size() - (long) LONG_ROW_BYTES * batch.rowCount());
+        }
         scan(within, false);
         scan(straddling, true);
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A typed scalar. None can fail: overflow, a zero divisor, a bad cast and a double that isn't finite all give null. */
@@ -34,6 +35,21 @@ public sealed interface Expr {
                         case Ref _, Literal _ -> List.of();
                     });
         return terms;
+    }
+
+    /** The same with something else in the place of each column. */
+    default Expr withColumns(Function<Ref, Expr> change) {
+        return switch (this) {
+            case Ref ref -> change.apply(ref);
+            case Literal _ -> this;
+            case Call(Op op, List<Expr> args, Type type) -> new Call(op, withColumns(args, change), type);
+            case UserCall(String className, String method, List<Expr> args, Type type) ->
+                new UserCall(className, method, withColumns(args, change), type);
+        };
+    }
+
+    static List<Expr> withColumns(List<Expr> exprs, Function<Ref, Expr> change) {
+        return exprs.stream().map(expr -> expr.withColumns(change)).toList();
     }
 
     static Expr call(Op op, Type type, Expr... args) {

@@ -43,6 +43,7 @@ import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
+import dev.braid.operators.scan.ScannedGroups;
 import dev.braid.operators.table.DerivedTable;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.table.TableNode;
@@ -356,6 +357,7 @@ final class GraphBuilder {
 
     /** Leaving out columns keeps the order and the chunks, so it needs no second table. */
     private OperatorNode sortedByKeys(int index) {
+        if (built[index] instanceof ScannedGroups groups) return groups;
         if (!(operators.get(index) instanceof Operator.Narrow narrow) || narrow.presence() >= 0)
             return merged(index).sorted();
         return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));

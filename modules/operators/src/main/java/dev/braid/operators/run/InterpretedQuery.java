@@ -31,12 +31,15 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.TableBranch;
+import dev.braid.operators.scan.ScannedGroups;
+import dev.braid.operators.scan.Use;
 import dev.braid.operators.table.LatestCompactor;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
@@ -94,12 +97,12 @@ public final class InterpretedQuery implements CompiledQuery {
     public StageRunner stageRunner(int stage, long firstWindow) {
         var context = new WindowContext("", "");
         context.window = firstWindow;
-        return pipeline(stage, context);
+        return pipeline(stage, context, Map.of());
     }
 
     @Override
     public StageRunner restore(int stage, List<byte[]> snapshots, LongConsumer meter) {
-        Pipeline pipeline = pipeline(stage, new WindowContext("", ""));
+        Pipeline pipeline = pipeline(stage, new WindowContext("", ""), Map.of());
         pipeline.meter(meter);
         pipeline.snapshots.load(snapshots);
         return pipeline;
@@ -203,7 +206,8 @@ public final class InterpretedQuery implements CompiledQuery {
         }
     }
 
-    Pipeline pipeline(int stage, WindowContext context) {
+    /** @param scanned by operator, the aggregates that it reads from a shared scan */
+    Pipeline pipeline(int stage, WindowContext context, Map<Integer, Use> scanned) {
         Prepared it = prepare(stage);
         var builder = new GraphBuilder(
                 it.program().operators(),
@@ -211,6 +215,7 @@ public final class InterpretedQuery implements CompiledQuery {
                 it.partitionings(),
                 latePaths().in(stage),
                 context);
+        scanned.forEach((index, use) -> builder.built[index] = builder.add(new ScannedGroups(use)));
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
             return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);

@@ -14,6 +14,8 @@ import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.TopNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
+import dev.braid.operators.scan.ScannedGroups;
+import dev.braid.operators.scan.SharedScan;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -209,6 +211,16 @@ final class Pipeline implements StageRunner {
     /** The context has batches that it has yet to read. */
     void expectBatches() {
         for (OperatorNode node : nodes) if (node instanceof ScanNode) node.drained = false;
+    }
+
+    /** Its next window's groups are in this scan. */
+    void readFrom(SharedScan scan) {
+        scan.sort();
+        for (OperatorNode node : nodes) if (node instanceof ScannedGroups groups) groups.readFrom(scan);
+    }
+
+    boolean hasSeenLongTexts() {
+        return nodes.stream().anyMatch(node -> node instanceof ScanNode scan && scan.hasSeenLongTexts());
     }
 
     /** Takes the context's batches as far as the nodes that gather rows. The stage must be {@linkplain Divisibility divisible}. */

@@ -11,28 +11,36 @@ import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.run.InterpretedQuery.Prepared;
+import dev.braid.operators.scan.SharedScan;
+import dev.braid.operators.scan.Use;
 import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A site stage, running. */
+/** A site stage, running. If it can, it leaves its rows to a {@link SharedScan}, and its pipeline begins with their groups. */
 public final class SiteRun implements SiteRunner {
-    private static final int LONG_ROW_BYTES = 256;
-    private static final int MOST_KEPT_BYTES = 256 << 10;
-
     private final InterpretedQuery query;
     private final int stage;
     private final String region;
     private final String site;
     private final WindowContext context;
+    private final Map<Integer, Use> uses;
     private @Nullable Pipeline idle;
+
+    /** For this stage alone. It takes no room while the stage reads another. */
+    private @Nullable SharedScan own;
+
     private @Nullable LongConsumer meter;
-    private long longRowBytes;
-    private long heldBytes;
+    private long pipelineBytes;
+    private long scanBytes;
+    private boolean isOpen;
 
     SiteRun(InterpretedQuery query, int stage, String region, String site) {
         this.query = query;
@@ -40,65 +48,100 @@ public final class SiteRun implements SiteRunner {
         this.region = region;
         this.site = site;
         context = new WindowContext(region, site);
-        idle = query.pipeline(stage, context);
+        uses = query.coding == Coding.DENSE ? Use.allOf(operators()) : Map.of();
+        idle();
     }
 
-    public static OpenWindow sharedScan(List<SiteRunner> runners) {
-        if (runners.size() != 1) throw new IllegalArgumentException("these stages can't share");
-        var only = (SiteRun) runners.getFirst();
-        return new SiteRun(only.query, only.stage, only.region, only.site);
+    public static SharedScan sharedScan(List<? extends SiteRunner> runners) {
+        List<SiteRun> all = runners.stream().map(SiteRun.class::cast).toList();
+        if (!all.stream().allMatch(SiteRun::canShare)) throw new IllegalArgumentException("these stages can't share");
+        return new SharedScan(
+                all.stream().flatMap(SiteRun::schemas).toList(),
+                all.stream().flatMap(run -> run.uses.values().stream()).toList(),
+                all.getFirst().region,
+                all.getFirst().site);
+    }
+
+    @Override
+    public boolean canShare() {
+        return !uses.isEmpty();
     }
 
     @Override
     public void meter(LongConsumer given) {
         meter = given;
-        idle().meter(this::hold);
+        idle().meter(this::holdForPipeline);
     }
 
-    private void hold(long bytes) {
-        heldBytes = bytes;
-        if (meter != null) meter.accept(bytes);
+    private void holdForPipeline(long bytes) {
+        pipelineBytes = bytes;
+        holdBeside(0);
+    }
+
+    private void holdBeside(long bytes) {
+        if (meter != null) meter.accept(pipelineBytes + scanBytes + bytes);
     }
 
     @Override
     public byte[] run(long window, List<Batch> batches) {
-        // A pipeline that throws is left half way through a window, so it is not used again.
-        Pipeline pipeline = idle();
-        idle = null;
-        context.window = window;
-        context.batches = batches;
-        pipeline.expectBatches();
-        byte[] frame = pipeline.finish();
-        context.batches = List.of();
-        idle = pipeline;
-        noteLongRows(batches);
-        clear();
-        return frame;
-    }
-
-    private void noteLongRows(List<Batch> batches) {
-        for (Batch batch : batches)
-            longRowBytes += Math.max(0, batch.size() - (long) LONG_ROW_BYTES * batch.rowCount());
-    }
-
-    @Override
-    public void clear() {
-        // Each operator's scratch columns refer to the texts of its last chunk, which no meter counts.
-        if (longRowBytes > MOST_KEPT_BYTES) idle = null;
-        longRowBytes = 0;
-        idle().clear();
+        return closing(window, batches, from -> finish(window, from));
     }
 
     @Override
     public List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges) {
+        return closing(window, batches, from -> encoders(window, from, ranges));
+    }
+
+    /** Whatever throws is left half way through a window, so it is not used again. */
+    private <T> T closing(long window, List<Batch> batches, Function<@Nullable SharedScan, T> work) {
+        try {
+            if (canShare()) own().scan(window, batches);
+            else context.batches = batches;
+            T result = work.apply(own);
+            clear();
+            return result;
+        } catch (RuntimeException | Error failure) {
+            idle = null;
+            own = null;
+            scanBytes = 0;
+            throw failure;
+        } finally {
+            context.batches = List.of();
+        }
+    }
+
+    private byte[] finish(long window, @Nullable SharedScan from) {
+        Pipeline pipeline = idle();
+        idle = null;
+        context.window = window;
+        if (from == null) pipeline.expectBatches();
+        else pipeline.readFrom(from);
+        byte[] frame = pipeline.finish();
+        keep(pipeline);
+        return frame;
+    }
+
+    private void keep(Pipeline pipeline) {
+        idle = pipeline.hasSeenLongTexts() ? null : pipeline;
+        idle().clear();
+    }
+
+    @Override
+    public void clear() {
+        isOpen = false;
+        if (own != null) own.clear();
+        else keep(idle());
+    }
+
+    private List<Supplier<byte[]>> encoders(long window, @Nullable SharedScan from, List<KeyRange> ranges) {
         if (ranges.contains(KeyRange.ALL))
-            return withWhole(run(window, batches), ranges).stream()
+            return withWhole(finish(window, from), ranges).stream()
                     .<Supplier<byte[]>>map(part -> () -> part)
                     .toList();
         Prepared it = query.prepare(stage);
         List<FrameOutput> outputs = idle().outputs;
         for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
-        run(window, batches);
+        finish(window, from);
         List<List<Supplier<byte[]>>> sections = IntStream.range(0, outputs.size())
                 .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
                 .toList();
@@ -118,57 +161,68 @@ public final class SiteRun implements SiteRunner {
 
     @Override
     public List<Supplier<byte[]>> peek(OpenWindow from, long window, List<KeyRange> ranges) {
-        var copy = new SiteRun(query, stage, region, site);
-        if (meter instanceof LongConsumer given) copy.meter(bytes -> given.accept(heldBytes + bytes));
-        copy.idle().absorb(((SiteRun) from).idle());
+        if (canShare()) return encoders(window, from instanceof SharedScan shared ? shared : own(), ranges);
+        SiteRun copy = apart();
+        copy.idle().absorb(idle());
         List<Supplier<byte[]>> encoders = copy.encoders(window, List.of(), ranges);
-        hold(heldBytes);
+        holdBeside(0);
         return encoders;
     }
 
     @Override
     public boolean isDivisible() {
-        return query.coding == Coding.DENSE && Divisibility.isDivisible(operators());
+        return canShare() || (query.coding == Coding.DENSE && Divisibility.isDivisible(operators()));
     }
 
     @Override
     public void scan(long window, List<Batch> batches) {
+        isOpen = true;
+        if (canShare()) {
+            own().scan(window, batches);
+            return;
+        }
         context.window = window;
         context.batches = batches;
         idle().expectBatches();
         idle().scan();
-        noteLongRows(batches);
         context.batches = List.of();
     }
 
     @Override
     public void absorb(OpenWindow other) {
+        isOpen = true;
         var share = (SiteRun) other;
-        idle().absorb(share.idle());
-        longRowBytes += share.longRowBytes;
+        if (canShare()) own().absorb(share.own());
+        else idle().absorb(share.idle());
         share.clear();
     }
 
     @Override
     public List<byte[]> runLate(List<LateRows> arrivals) {
-        Schema schema = operators().stream()
-                .filter(Operator.Scan.class::isInstance)
-                .map(scan -> ((Operator.Scan) scan).schema())
-                .findFirst()
-                .orElseThrow();
-        // It may still have the open window that has just been peeked at.
-        var apart = new SiteRun(query, stage, region, site);
-        if (meter instanceof LongConsumer given) apart.meter(bytes -> given.accept(heldBytes + bytes));
+        SiteRun runner = isOpen ? apart() : this;
         // A backlog is not to stop a query. The ingest rate bounds it.
         return Limits.lifted(() -> {
             var frames = new ArrayList<byte[]>();
             LateRows.forEachWindow(
                     arrivals,
-                    schema,
-                    (own, batches) -> frames.add(new LateFrame(own, apart.run(own, batches)).encode()));
-            hold(heldBytes);
+                    schemas().findFirst().orElseThrow(),
+                    (window, batches) -> frames.add(new LateFrame(window, runner.run(window, batches)).encode()));
+            holdBeside(0);
             return frames;
         });
+    }
+
+    /** Another runner, for work that must leave the open window as it is. */
+    private SiteRun apart() {
+        var other = new SiteRun(query, stage, region, site);
+        other.meter(this::holdBeside);
+        return other;
+    }
+
+    private Stream<Schema> schemas() {
+        return operators().stream()
+                .filter(Operator.Scan.class::isInstance)
+                .map(scan -> ((Operator.Scan) scan).schema());
     }
 
     private List<Operator> operators() {
@@ -183,10 +237,21 @@ public final class SiteRun implements SiteRunner {
         return parts;
     }
 
+    private SharedScan own() {
+        if (own == null) {
+            own = sharedScan(List.of(this));
+            own.meter(bytes -> {
+                scanBytes = bytes;
+                holdBeside(0);
+            });
+        }
+        return own;
+    }
+
     private Pipeline idle() {
         if (idle == null) {
-            idle = query.pipeline(stage, context);
-            if (meter != null) idle.meter(this::hold);
+            idle = query.pipeline(stage, context, uses);
+            if (meter != null) idle.meter(this::holdForPipeline);
         }
         return idle;
     }

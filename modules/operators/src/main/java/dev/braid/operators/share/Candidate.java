@@ -6,6 +6,7 @@ import dev.braid.operators.plan.Outputs;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.scan.Use;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A query that might share its stages, with its programs decoded. Immutable. */
 public final class Candidate {
-    /** Where a family's name puts the source, so that it doesn't depend on which added columns a query reads. */
-    private static final int PAST_ANY_COLUMN = 1 << 30;
-
     private final QueryPlan plan;
     private final long inputFromWindow;
     private final List<Program> programs;
@@ -72,9 +70,9 @@ public final class Candidate {
     }
 
     private String describeKeys(Operator.Aggregate aggregate, int stage) {
-        Grouping.Use use = Grouping.Use.of(aggregate, operators(stage), PAST_ANY_COLUMN);
+        Use use = Use.of(aggregate, operators(stage), Use.PAST_ANY_COLUMN);
         if (use == null) return aggregate.keys().toString();
-        return use.hasFewKeys(PAST_ANY_COLUMN) ? "few" : use.keys().toString();
+        return use.hasFewKeys(Use.PAST_ANY_COLUMN) ? "few" : use.keys().toString();
     }
 
     private String describeFamily() {

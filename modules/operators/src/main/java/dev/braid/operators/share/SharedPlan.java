@@ -10,6 +10,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.scan.Use;
 import dev.braid.wire.Windows;
 import java.nio.BufferOverflowException;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ public final class SharedPlan {
     }
 
     /** A query's use of a shared relation, which has the states of the {@code carried} calls. */
-    private record Share(Grouping grouping, Grouping.Use use, List<AggregateCall> carried) {}
+    private record Share(Grouping grouping, Use use, List<AggregateCall> carried) {}
 
     /**
      * Queries with different filters share a table only if its keys are few. With many, a selective query would pay for
@@ -63,7 +64,7 @@ public final class SharedPlan {
     /** By stage, for the conditions that even its different groupings have in common. */
     private final Map<Integer, Grouping> everyUse = new HashMap<>();
 
-    private final Map<Place, Set<Grouping.Use>> users = new HashMap<>();
+    private final Map<Place, Set<Use>> users = new HashMap<>();
     private final List<Map<Operator, Integer>> programs = new ArrayList<>();
     private final List<List<Operator.Output>> sections = new ArrayList<>();
 
@@ -138,14 +139,13 @@ public final class SharedPlan {
         return Objects.requireNonNull(scans.get(stage));
     }
 
-    private Grouping.@Nullable Use use(Candidate member, int stage, Operator operator) {
+    private @Nullable Use use(Candidate member, int stage, Operator operator) {
         return scans.containsKey(stage)
-                ? Grouping.Use.of(
-                        operator, member.operators(stage), scan(stage).schema().size())
+                ? Use.of(operator, member.operators(stage), scan(stage).schema().size())
                 : null;
     }
 
-    private GroupingKey groupingKey(int stage, Grouping.Use use) {
+    private GroupingKey groupingKey(int stage, Use use) {
         boolean few = use.hasFewKeys(scan(stage).schema().size());
         return new GroupingKey(stage, use.keys(), few ? Set.of() : Set.copyOf(use.conditions()));
     }
@@ -154,7 +154,7 @@ public final class SharedPlan {
         for (Candidate member : members)
             for (int stage = 0; stage < stages.size(); stage++)
                 for (Operator operator : member.operators(stage))
-                    if (use(member, stage, operator) instanceof Grouping.Use use) {
+                    if (use(member, stage, operator) instanceof Use use) {
                         groupings
                                 .computeIfAbsent(groupingKey(stage, use), _ -> new Grouping())
                                 .add(use);
@@ -263,7 +263,7 @@ public final class SharedPlan {
         }
 
         private Value fuse(Operator operator) {
-            if (use(member, stage, operator) instanceof Grouping.Use use) return aggregate(use);
+            if (use(member, stage, operator) instanceof Use use) return aggregate(use);
             if (operator instanceof Operator.Input(int edgeIndex)) {
                 Stage.Edge edge = stages.get(stage).inputs().get(edgeIndex);
                 Value section = Objects.requireNonNull(sent.get(edge.from()));
@@ -277,14 +277,14 @@ public final class SharedPlan {
             if (operator instanceof Operator.Narrow narrow
                     && narrow.presence() < 0
                     && value(narrow.input()).share() instanceof Share share) {
-                Grouping.Use fewer = share.use().withCalls(narrow.sources());
+                Use fewer = share.use().withCalls(narrow.sources());
                 return new Value(value(narrow.input()).index(), new Share(share.grouping(), fewer, share.carried()));
             }
             if (operator instanceof Operator.Slide slide) return slide(slide);
             return new Value(add(operator.withInputs(this::own)), null);
         }
 
-        private Value aggregate(Grouping.Use use) {
+        private Value aggregate(Use use) {
             Grouping grouping = Objects.requireNonNull(groupings.get(groupingKey(stage, use)));
             int rows = add(scan(stage));
             List<Expr> first = Objects.requireNonNull(everyUse.get(stage)).common();
@@ -308,8 +308,7 @@ public final class SharedPlan {
             Value rows = value(index);
             Share share = rows.share();
             if (share == null) return rows;
-            Set<Grouping.Use> uses =
-                    users.computeIfAbsent(new Place(share.grouping(), stage, what), _ -> new HashSet<>());
+            Set<Use> uses = users.computeIfAbsent(new Place(share.grouping(), stage, what), _ -> new HashSet<>());
             uses.add(share.use());
             List<AggregateCall> needed = uses.stream()
                     .flatMap(use -> share.grouping().neededBy(use).stream())

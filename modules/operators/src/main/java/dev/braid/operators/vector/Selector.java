@@ -31,6 +31,16 @@ public final class Selector {
         return found;
     }
 
+    /** The same, and quicker if they are few. If all flags are 1, it lists none. */
+    public static int rowsUnlessAll(long[] flags, int count, int[] rows) {
+        int found = flags == Vector.ONES ? count : (int) sum(flags, count);
+        if (found == count) return count;
+        if (found * LONG_RUN > count) return rowsWhere(flags, count, rows);
+        for (int i = 0, from = 0; i < found; from = rows[i++] + 1)
+            rows[i] = from + Arrays.mismatch(flags, from, count, Vector.ZEROS, from, count);
+        return found;
+    }
+
     /** Pushes any number of rows, in full chunks. */
     public void send(Chunk source, int[] rows, int count, Sink sink) {
         for (int from = 0; from < count; from += Chunk.ROWS) {

@@ -202,6 +202,32 @@ public final class Vector {
         return this;
     }
 
+    /** The same for rows that ascend. A tally then has only their entries. */
+    public Vector gatherInOrder(Vector source, int[] rows, int count) {
+        if (rows[count - 1] - rows[0] >= count) gather(source, rows, count);
+        else {
+            reset(count).copy(source, rows[0], 0, count);
+            entries = source.entries;
+        }
+        if (tally) trimEntries(count);
+        return this;
+    }
+
+    private void trimEntries(int count) {
+        long[] starts = lanes[START], ends = lanes[END];
+        int total = 0;
+        for (int i = 0; i < count; i++) total += (int) (ends[i] - starts[i]);
+        if (total == entries().size()) return;
+        var kept = new int[total];
+        for (int i = 0, next = 0; i < count; i++) {
+            int first = next;
+            for (int entry = (int) starts[i]; entry < ends[i]; entry++) kept[next++] = entry;
+            starts[i] = first;
+            ends[i] = next;
+        }
+        setEntries(new Selector().select(entries(), kept, total));
+    }
+
     /** Becomes all of another's first rows but some, which are listed in order. */
     Vector omit(Vector source, int size, int[] rows, int count) {
         reset(size - count);
@@ -226,12 +252,15 @@ public final class Vector {
 
     /** Copies another's first rows to the end of the {@code size} rows that it has. */
     public void append(int size, Vector source, int count) {
-        reserve(size + count);
-        for (int i = 0; i < lanes.length; i++) System.arraycopy(source.lanes[i], 0, lanes[i], size, count);
-        if (isText()) System.arraycopy(source.texts, 0, texts, size, count);
-        if (source.hasNulls) System.arraycopy(source.nulls, 0, writableNulls(), size, count);
-        else if (hasNulls) Arrays.fill(nulls, size, size + count, 0);
+        reserve(size + count).copy(source, 0, size, count);
         if (tally) appendEntries(size, source.entries(), count);
+    }
+
+    private void copy(Vector source, int from, int to, int count) {
+        for (int i = 0; i < lanes.length; i++) System.arraycopy(source.lanes[i], from, lanes[i], to, count);
+        if (isText()) System.arraycopy(source.texts, from, texts, to, count);
+        if (source.hasNulls) System.arraycopy(source.nulls, from, writableNulls(), to, count);
+        else if (hasNulls) Arrays.fill(nulls, to, to + count, 0);
     }
 
     private void appendEntries(int size, Chunk more, int count) {

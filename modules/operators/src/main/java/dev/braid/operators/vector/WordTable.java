@@ -3,7 +3,7 @@ package dev.braid.operators.vector;
 import java.util.Arrays;
 
 /** Numbers keys of a fixed count of words in the order of their first appearance. Open addressing, at most half full. */
-final class WordTable {
+public final class WordTable {
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
     private static final int SPARSE_SLOTS = 1 << 16;
 
@@ -21,21 +21,21 @@ final class WordTable {
     private int size;
 
     /** Takes over the first {@code size} of these keys, which are distinct. */
-    WordTable(long[][] keys, int size) {
+    public WordTable(long[][] keys, int size) {
         this.keys = keys;
         this.size = size;
         reserve(1);
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    long[][] keys() {
+    public long[][] keys() {
         return keys;
     }
 
-    long bytes() {
+    public long bytes() {
         return (long) Integer.BYTES * slots.length + (long) Long.BYTES * keys.length * keys[0].length;
     }
 
@@ -44,12 +44,12 @@ final class WordTable {
         for (long[] word : keys) prefetch.read(word, size);
     }
 
-    void clear() {
+    public void clear() {
         if (size > 0) Arrays.fill(slots, 0);
         size = 0;
     }
 
-    void insert(long[][] words, int count, int[] ids) {
+    public void insert(long[][] words, int count, int[] ids) {
         reserve(count);
         if (keys.length == 1) insertNarrow(words[0], count, ids);
         else insertWide(words, count, ids);
