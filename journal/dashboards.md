@@ -30,6 +30,18 @@ SQLAlchemy 2 sends other questions, and has not been tried.
 
 A cursor is a portal with a name, and holds one whole answer. A `FETCH` shares its position, and moves it only when it is executed, so one that is described and dropped skips no rows.
 
-## Not done
+## 500 panels are out of reach
 
-500 panels at one node. It still takes 100 sessions and 66 questions, and each question gets a new database.
+The target is 100 questions a second at one node. [panels.py](../benchmarks/history/panels.py) polls the shipped dashboard's six statements. With 50 panels, a minute of results and eight cores of a busy machine, one run had a p50 of 0.09 s and a p99 of 0.27 s,
+with no late window. But each answer took 115 ms of the engines' CPU and 21 ms of the node's. So 500 panels would need 14 cores, and two engines give about 20 answers a second. I did not run 500.
+
+| Of the engine's CPU, in ms | |
+| --- | --- |
+| Opening, setting up and closing a database | 31 |
+| Parsing, and turning trees back into text, through DuckDB's JSON | 20 |
+| Two looks for cut and partial windows | 11 |
+| The view and the macros | 14 |
+| Preparing and running the question | 20 |
+
+I had guessed that reading the files would lead. The profile is flat, and the question itself is a sixth of it. Keeping a database between questions would save a third, and give up the isolation that a new one brings.
+What is left is more engines on large nodes, or sharing one answer among the panels that ask the same within a second. Neither is built.
