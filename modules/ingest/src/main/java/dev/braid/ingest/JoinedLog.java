@@ -100,6 +100,15 @@ final class JoinedLog {
         }
     }
 
+    private void preview(long window, String stream, Consumer<SealedLog.Preview> reply) {
+        if (retired || window != sealedBefore()) return;
+        LocalShard.<SealedLog.Preview>gather(
+                further.stream().filter(shard -> window >= rowsFrom(shard)).toList(),
+                (member, answer) -> member.sealed.preview(window, stream, answer),
+                others -> first.preview(
+                        window, stream, own -> reply.accept(others.stream().reduce(own, SealedLog.Preview::and))));
+    }
+
     /** A part is empty if it is no longer kept. */
     private static void readPart(
             SealedWindows shard, SealedWindows.Wish wish, Consumer<Optional<SealedLog.SealedWindow>> part) {
@@ -186,6 +195,11 @@ final class JoinedLog {
                     new SealedWindows.Wish(window, stream, lateness, SealedWindows.Wanted.ARRIVALS),
                     read -> reply.accept(read.arrivals()),
                     gone);
+        }
+
+        @Override
+        public void preview(long window, String stream, Consumer<Preview> reply) {
+            if (lateness == 0) log.preview(window, stream, reply);
         }
 
         @Override

@@ -5,6 +5,7 @@ import dev.braid.frame.LateRows;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** A trio's decided windows, which are the same at every member for ever. */
 public interface SealedLog {
@@ -19,6 +20,26 @@ public interface SealedLog {
             long window, List<Batch> batches, List<LateRows> arrivals, int missingSources, Absences absences) {
         public SealedWindow(long window, List<Batch> batches, List<LateRows> arrivals, int missingSources) {
             this(window, batches, arrivals, missingSources, Absences.NONE);
+        }
+    }
+
+    /**
+     * How a window stands at this member before its seal, which may have more batches or fewer.
+     *
+     * @param batches those that no earlier preview gave. If the seal has all that were given, a read gives these very objects again.
+     * @param absent the stream's sources that the window waits for
+     * @param isWaiting whether it waits for any stream's
+     * @param dueInMillis when to expect the last of those that aren't overdue, or 0 if only a few overdue ones are left
+     */
+    record Preview(List<Batch> batches, List<String> absent, boolean isWaiting, long dueInMillis) {
+        Preview and(Preview other) {
+            return new Preview(
+                    Stream.concat(batches.stream(), other.batches.stream()).toList(),
+                    Stream.concat(absent.stream(), other.absent.stream())
+                            .distinct()
+                            .toList(),
+                    isWaiting || other.isWaiting,
+                    Math.max(dueInMillis, other.dueInMillis));
         }
     }
 
@@ -41,6 +62,9 @@ public interface SealedLog {
 
     /** The same with the window's arrivals, which {@link #read} leaves out: a backlog can be many times a window's size. */
     void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone);
+
+    /** Looks at the window {@link #sealedBefore()}, for one caller. There may be no reply. */
+    default void preview(long window, String stream, Consumer<Preview> reply) {}
 
     /** Whether late batches that a release before 0.5 saved may have yet to arrive. */
     default boolean awaitsFormerLateBatches() {

@@ -101,7 +101,7 @@ final class TrioMember implements TrioPeer.Handler {
         saving = new MemberSaving(core, others, catalog, recovering, closing);
 
         var arrivals = new Arrivals(store, core.fetcher, saving.arrivalIndex, recovering::mayBeOnNoDisk);
-        sealed = new SealedWindows(loop, store, ledger, core.fetcher, arrivals);
+        sealed = new SealedWindows(loop, store, ledger, core.roster, core.fetcher, arrivals);
         exports = new Exports(
                 loop,
                 core.pulse,

@@ -4,8 +4,16 @@ import dev.braid.cluster.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Streams of canonical frames, raced from several senders. Every sender has the same bytes for a key and window. */
+/**
+ * Streams of canonical frames, raced from several senders. Every sender has the same bytes for a key and window.
+ *
+ * <p>A <i>guess</i> is what a frame will probably be. It travels ahead, and if the frame then has its digest, only that is sent.
+ * Guesses may differ, and none ever counts as a frame, so whatever holds frames back need not hold guesses.
+ */
 public interface FrameStreams {
+    /** Further guesses at one window are ignored. */
+    int MOST_GUESSES = 3;
+
     /** Makes this node a sender. Call once. */
     void serve(Publisher publisher);
 
@@ -53,6 +61,9 @@ public interface FrameStreams {
     interface Outlet {
         void offer(long window, byte[] frame);
 
+        /** Replaces the window's last guess. It is sent only where there is room for it. */
+        default void guess(long window, byte[] frame) {}
+
         /** Whether some subscriber waits for this window as live traffic, not as catch-up. */
         boolean needed(long window);
 
@@ -73,6 +84,9 @@ public interface FrameStreams {
 
         /** A sender {@linkplain Source#isPreparing is preparing} a frame. */
         default void beingPrepared() {}
+
+        /** Some sender's guess at the next window, which may be wrong. */
+        default void guess(long window, byte[] frame) {}
 
         /** Each window once, in order. */
         void frame(long window, byte[] frame);

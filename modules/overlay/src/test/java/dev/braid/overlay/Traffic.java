@@ -162,6 +162,13 @@ final class Traffic {
             taps.get(node).remove(this);
         }
 
+        /** Guesses at the window that is under way, rightly if the error is 0. */
+        void guess(int error) {
+            byte[] frame = frame(key, window(key));
+            frame[0] += (byte) error;
+            outlet.guess(window(key), frame);
+        }
+
         void answer() {
             while (!stuck.contains(node) && !unanswered.isEmpty() && unanswered.first() < window(key)) {
                 long window = unanswered.pollFirst();
@@ -176,7 +183,7 @@ final class Traffic {
     final class Reader implements FrameStreams.Sink {
         final StreamKey key;
         final String node;
-        final List<Long> mismatches = new ArrayList<>(), gone = new ArrayList<>();
+        final List<Long> mismatches = new ArrayList<>(), gone = new ArrayList<>(), guessed = new ArrayList<>();
         private final Map<Long, Long> delays = new HashMap<>();
         Subscription subscription;
         long next;
@@ -197,6 +204,12 @@ final class Traffic {
                 throw new AssertionError("wrong frame " + window);
             delays.put(window, age(window));
             subscription.allowBefore(Math.min(end, next + ahead));
+        }
+
+        @Override
+        public void guess(long window, byte[] frame) {
+            assertThat(window).isEqualTo(next);
+            guessed.add(window);
         }
 
         @Override

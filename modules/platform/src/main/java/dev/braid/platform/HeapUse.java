@@ -43,6 +43,9 @@ public enum HeapUse {
     /** No cache, since only its own thread can trim it. */
     REPLAYED_HISTORY(Rank.PATIENT, 0, _ -> 32 << 20),
 
+    /** An open window's batches, which site stages take early. */
+    PREVIEWS(Rank.PATIENT, 0, heap -> heap / 16),
+
     RETAINED_FRAMES(Rank.CACHE, 0, heap -> heap / 8),
     /** Twice the largest result. */
     CACHED_WINDOWS(Rank.CACHE, 0, _ -> 32 << 20);

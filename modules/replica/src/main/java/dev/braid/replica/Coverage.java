@@ -21,12 +21,15 @@ public record Coverage(SortedMap<String, Integer> missingSources) {
 
     public static Coverage of(
             String site, String trio, String stream, SealedLog.SealedWindow window, boolean isOnlyTrio) {
-        if (window.missingSources() == 0) return COMPLETE;
+        return of(site, trio, stream, window.missingSources(), window.absences().sources(), isOnlyTrio);
+    }
+
+    /** The names may be fewer than the count. */
+    public static Coverage of(
+            String site, String trio, String stream, int count, List<String> names, boolean isOnlyTrio) {
+        if (count == 0) return COMPLETE;
         var missing = new TreeMap<String, Integer>();
-        List<String> names = isOnlyTrio && window.missingSources() > MOST_NAMED
-                ? List.of()
-                : window.absences().sources();
-        if (names.size() != window.missingSources()) missing.put(trio + "/" + stream, window.missingSources());
+        if (names.size() != count || (isOnlyTrio && count > MOST_NAMED)) missing.put(trio + "/" + stream, count);
         else for (String name : names) missing.put(hash(site + "/" + stream + "/" + name), 1);
         return new Coverage(missing);
     }

@@ -58,6 +58,11 @@ class SimulationTest {
                         "effect: every node restarted with no late window",
                         "confirmed: restart in turn",
                         "effect: sources released",
+                        "guess: site hit",
+                        "guess: site miss",
+                        "guess: site dropped",
+                        "guess: later hit",
+                        "guess: later miss",
                         "metric: braid_replica_starts_total snapshot");
     }
 

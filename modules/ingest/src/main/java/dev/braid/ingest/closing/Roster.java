@@ -387,6 +387,22 @@ public final class Roster {
         return uncovered;
     }
 
+    /** The sources that a window waits for. See {@link dev.braid.ingest.SealedLog.Preview#dueInMillis}. */
+    public record Outlook(List<SourceId> awaited, long dueInMillis) {}
+
+    /** It decides nothing, and only says when a guess at the window is worth the work. */
+    public Outlook outlook(long window) {
+        List<Source> left = uncovered(window);
+        // Many that are overdue together are held up, and not dead.
+        long dueInMillis = left.size() > 2 + awaited.size() / 32 ? 1 : 0;
+        for (Source source : left) {
+            long overdueMillis = source.overdueMillis(availability.nowAt());
+            if (overdueMillis < GracePeriod.STALL_MILLIS)
+                dueInMillis = Math.max(dueInMillis, Math.max(1, -overdueMillis));
+        }
+        return new Outlook(left.stream().map(source -> source.id).toList(), dueInMillis);
+    }
+
     public long peersJudgedBefore() {
         return Math.max(peersJudgedBefore[0], peersJudgedBefore[1]);
     }

@@ -6,6 +6,7 @@ import dev.braid.ingest.Absences;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.ingest.arrival.Arrivals;
+import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Ledger;
@@ -33,6 +34,9 @@ public final class SealedWindows {
     private static final Seal EMPTY = new Seal(BatchSet.of(List.of()), List.of());
     private static final int MAX_FETCHING_READS = 8;
 
+    /** A preview is kept until the next, or for so long. This shard may seal several windows while another holds the first. */
+    private static final int PREVIEWED_WINDOWS = 8;
+
     public enum Wanted {
         BATCHES,
         ARRIVALS,
@@ -56,6 +60,7 @@ public final class SealedWindows {
     private final Fetcher fetcher;
     private final Arrivals arrivals;
     private final WindowRows windowRows;
+    private final Previews previews;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
     private LongUnaryOperator neededFrom = wish -> wish;
@@ -64,7 +69,8 @@ public final class SealedWindows {
     private long retriedAt;
     private boolean retired;
 
-    public SealedWindows(Loop loop, Store store, Ledger ledger, Fetcher fetcher, Arrivals arrivals) {
+    public SealedWindows(Loop loop, Store store, Ledger ledger, Roster roster, Fetcher fetcher, Arrivals arrivals) {
+        previews = new Previews(loop, store, roster);
         this.loop = loop;
         this.store = store;
         this.ledger = ledger;
@@ -108,6 +114,10 @@ public final class SealedWindows {
         start(new Read(wish.window, wish.stream, wish.lateness, wish.wanted, reply, gone));
     }
 
+    public void preview(long window, String stream, Consumer<SealedLog.Preview> reply) {
+        if (!retired && window >= oldestKept()) previews.next(window, stream, reply);
+    }
+
     private void start(Read read) {
         if (read.window + read.lateness >= ledger.sealedBefore())
             throw new IllegalArgumentException("window " + read.window + " is not sealed");
@@ -117,6 +127,7 @@ public final class SealedWindows {
     /** This node has left the trio, and answers no more reads. */
     public void retire() {
         retired = true;
+        previews.forgetBefore(Long.MAX_VALUE);
     }
 
     public void step() {
@@ -132,6 +143,7 @@ public final class SealedWindows {
         }
         if (announcedBefore == ledger.sealedBefore()) return;
         announcedBefore = ledger.sealedBefore();
+        previews.forgetBefore(announcedBefore - PREVIEWED_WINDOWS);
         for (int i = 0; i < listeners.size(); i++) listeners.get(i).run();
     }
 
@@ -262,12 +274,18 @@ public final class SealedWindows {
                 windowRows.cut(batches, read.window, stream.schema(), done);
             else done.accept(batches);
         };
-        new WindowLoad(loop, store, entries, cutter, batches -> {
+        Previews.Split split = previews.split(read.window, read.stream, entries);
+        new WindowLoad(loop, store, split.unread(), cutter, rest -> {
                     if (isOver(read)) return;
-                    if (batches == null) start(read);
+                    if (rest == null) start(read);
                     else
                         read.reply.accept(new SealedWindow(
-                                read.window, batches, sealed.arrivals(), sealed.missingSources(), sealed.absences()));
+                                read.window,
+                                Stream.concat(split.previewed().stream(), rest.stream())
+                                        .toList(),
+                                sealed.arrivals(),
+                                sealed.missingSources(),
+                                sealed.absences()));
                 })
                 .start();
     }

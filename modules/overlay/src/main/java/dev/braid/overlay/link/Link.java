@@ -26,6 +26,11 @@ public interface Link {
 
     long roundTripNanos();
 
+    /** Whether it can carry bytes that may be of no use. */
+    default boolean hasRoom() {
+        return true;
+    }
+
     /** The share of packets that are lost while no queue is in sight. */
     double randomLoss();
 }

@@ -148,6 +148,11 @@ public final class Peer implements Link {
         return paths.primary.path().jammed(links.loop.nanos());
     }
 
+    @Override
+    public boolean hasRoom() {
+        return !narrow() && !jammed();
+    }
+
     public Direct direct() {
         Path path = paths.direct;
         return new Direct(

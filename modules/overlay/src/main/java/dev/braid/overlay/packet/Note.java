@@ -11,6 +11,7 @@ public final class Note extends PacketChunk {
     private final BooleanSupplier moot;
     private boolean withdrawn;
     private boolean routine;
+    private Guard guard = Guard.NONE;
 
     public Note(WireWriter content) {
         this(content, () -> false);
@@ -41,6 +42,16 @@ public final class Note extends PacketChunk {
     @Override
     public boolean routine() {
         return routine;
+    }
+
+    public Note guarded(Guard against) {
+        guard = against;
+        return this;
+    }
+
+    @Override
+    public Guard guard() {
+        return guard;
     }
 
     public void withdraw() {

@@ -22,7 +22,8 @@ public abstract class PacketChunk {
         REPORT,
         REFUSAL,
         CLUSTER,
-        PREPARING
+        PREPARING,
+        GUESSED_SYMBOL
     }
 
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */

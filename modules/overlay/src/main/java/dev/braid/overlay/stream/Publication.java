@@ -1,10 +1,13 @@
 package dev.braid.overlay.stream;
 
+import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.FrameStreams.Outlet;
 import dev.braid.overlay.FrameStreams.Publisher;
 import dev.braid.overlay.FrameStreams.Source;
 import dev.braid.overlay.StreamKey;
+import dev.braid.overlay.coding.Layout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,22 @@ final class Publication {
         @Nullable
         OfferedFrame frame;
 
+        /** Its subscribers' transfers hold it, so it counts until the frame comes. */
+        @Nullable
+        OfferedFrame guess;
+
+        int guesses;
         boolean gone;
+
+        int bytes() {
+            OfferedFrame held = frame == null ? guess : frame;
+            return held == null ? 0 : held.bytes().length;
+        }
+
+        @Nullable
+        OfferedFrame guessOf(byte[] bytes) {
+            return guess != null && Arrays.equals(guess.bytes(), bytes) ? guess : null;
+        }
     }
 
     final StreamKey key;
@@ -89,7 +107,7 @@ final class Publication {
             if (entry == null || (anyoneWants(window) && (entry.frame != null || entry.gone || mayAskFor(window))))
                 continue;
             wanted.remove(window);
-            if (entry.frame != null) hold(-entry.frame.bytes().length);
+            hold(-entry.bytes());
             if (source != null) source.unwant(window);
         }
     }
@@ -116,14 +134,28 @@ final class Publication {
         public void offer(long window, byte[] bytes) {
             Wanted entry = unanswered(window);
             if (entry == null) return;
-            OfferedFrame frame = OfferedFrame.of(window, bytes);
+            OfferedFrame frame =
+                    entry.guessOf(bytes) instanceof OfferedFrame guess ? guess : OfferedFrame.of(window, bytes);
+            hold(bytes.length - entry.bytes());
             entry.frame = frame;
-            hold(bytes.length);
+            entry.guess = null;
             for (Subscriber subscriber : subscribers) {
                 if (entry.gone) subscriber.forgetGone();
                 subscriber.offer(frame);
             }
             if (!budget.hasRoom(heldBytes)) dropUnwanted();
+        }
+
+        @Override
+        public void guess(long window, byte[] bytes) {
+            Wanted entry = unanswered(window);
+            if (entry == null || entry.guesses == FrameStreams.MOST_GUESSES || entry.guessOf(bytes) != null) return;
+            if (bytes.length > Layout.MAX_FRAME_BYTES || !budget.hasRoom(heldBytes + bytes.length)) return;
+            OfferedFrame guess = OfferedFrame.of(window, bytes);
+            hold(bytes.length - entry.bytes());
+            entry.guess = guess;
+            entry.guesses++;
+            for (Subscriber subscriber : subscribers) subscriber.guess(guess);
         }
 
         @Override

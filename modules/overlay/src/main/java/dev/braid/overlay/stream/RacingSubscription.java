@@ -13,7 +13,9 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +41,44 @@ final class RacingSubscription implements FrameStreams.Subscription {
         final NodeId witness;
         final long seenAt;
         boolean disputed;
-        int length;
-
-        @Nullable
-        Assembly assembly;
 
         Entry(Digest digest, NodeId witness, long seenAt) {
             this.digest = digest;
             this.witness = witness;
             this.seenAt = seenAt;
+        }
+    }
+
+    /** The bytes that have come under one digest, from frames and guesses alike. Only an {@link Entry} can make them a window's frame. */
+    private static final class Candidate {
+        final int length;
+        boolean repaired;
+        boolean shown;
+        private @Nullable Assembly assembly;
+        private byte @Nullable [] bytes;
+
+        Candidate(Layout layout) {
+            length = layout.frameBytes();
+            assembly = new Assembly(layout);
+        }
+
+        void add(int block, int index, byte[] buffer, int offset) {
+            if (assembly != null) assembly.add(block, index, buffer, offset);
+        }
+
+        boolean isWhole() {
+            return assembly == null || assembly.complete();
+        }
+
+        /** Once it is whole. Null if they don't have the digest. */
+        byte @Nullable [] bytes(Digest digest) {
+            if (assembly != null) {
+                byte[] joined = assembly.frame();
+                if (Digest.of(joined).equals(digest)) bytes = joined;
+                repaired = assembly.repaired();
+                assembly = null;
+            }
+            return bytes;
         }
     }
 
@@ -57,6 +88,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private final Sink sink;
     private final SenderSet senderSet;
     private final TreeMap<Long, Entry> entries = new TreeMap<>();
+    /** A sender never repeats a symbol that has arrived, so each guess stays until its window is decided. */
+    private final TreeMap<Long, Map<Digest, Candidate>> candidates = new TreeMap<>();
+
     private final HedgeTimer hedgeTimer;
     private final Runnable settleTask = this::settle;
     private long cursor;
@@ -97,7 +131,6 @@ final class RacingSubscription implements FrameStreams.Subscription {
     @Override
     public void skipTo(long window) {
         if (window <= cursor) return;
-        for (Entry entry : entries.headMap(window).values()) dropAssembly(entry);
         for (Racer racer : senderSet.racers()) racer.skipped(window);
         advanceTo(window);
         settleSoon();
@@ -126,7 +159,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void close() {
         closed = true;
         senderSet.senders(List.of());
-        entries.values().forEach(this::dropAssembly);
+        dropCandidatesBefore(Long.MAX_VALUE);
         entries.clear();
         hedgeTimer.close();
         subscriptions.closed(this);
@@ -150,19 +183,23 @@ final class RacingSubscription implements FrameStreams.Subscription {
         return false;
     }
 
-    void symbol(long window, Layout layout, int block, int index, byte[] buffer, int offset) {
+    void symbol(long window, Digest digest, Layout layout, int block, int index, byte[] buffer, int offset) {
         Entry entry = entries.get(window);
-        if (entry == null || window < cursor) return;
-        if (entry.assembly == null) {
-            entry.assembly = new Assembly(layout);
-            entry.length = layout.frameBytes();
-            countAssembling(entry.length);
+        if (window < cursor || window >= limit || (entry != null && !entry.digest.equals(digest))) return;
+        Map<Digest, Candidate> ofWindow = candidates.computeIfAbsent(window, _ -> new LinkedHashMap<>(2));
+        Candidate candidate = ofWindow.get(digest);
+        if (candidate == null) {
+            candidate = new Candidate(layout);
+            ofWindow.put(digest, candidate);
+            countAssembling(candidate.length);
         }
-        if (entry.length != layout.frameBytes()) throw new MalformedException("one digest came with two lengths");
-        entry.assembly.add(block, index, buffer, offset);
-        symbolAt = loop.nanos();
-        sink.progressed();
-        if (window == cursor && entry.assembly.complete()) settleSoon();
+        if (candidate.length != layout.frameBytes()) throw new MalformedException("one digest came with two lengths");
+        candidate.add(block, index, buffer, offset);
+        if (entry != null) {
+            symbolAt = loop.nanos();
+            sink.progressed();
+        }
+        if (window == cursor && candidate.isWhole()) settleSoon();
     }
 
     void beingPrepared() {
@@ -247,17 +284,21 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     private void deliver() {
-        while (!closed) {
+        while (!closed && candidates.get(cursor) instanceof Map<Digest, Candidate> ofWindow) {
             Entry entry = entries.get(cursor);
-            if (entry == null || entry.disputed || entry.assembly == null || !entry.assembly.complete()) return;
-            byte[] frame = entry.assembly.frame();
-            if (!Digest.of(frame).equals(entry.digest)) {
+            if (entry == null) {
+                showGuesses(cursor, ofWindow);
+                return;
+            }
+            Candidate candidate = ofWindow.get(entry.digest);
+            if (entry.disputed || candidate == null || !candidate.isWhole()) return;
+            byte[] frame = candidate.bytes(entry.digest);
+            if (frame == null) {
                 entry.disputed = true;
                 sink.mismatch(cursor, entry.witness, entry.witness);
                 return;
             }
-            subscriptions.delivered(entry.assembly.repaired());
-            dropAssembly(entry);
+            subscriptions.delivered(candidate.repaired);
             small = frame.length <= PacketChunk.SMALL_BYTES;
             heavy = frame.length >= HEAVY_BYTES;
             advanceTo(cursor + 1);
@@ -265,9 +306,21 @@ final class RacingSubscription implements FrameStreams.Subscription {
         }
     }
 
-    private void dropAssembly(Entry entry) {
-        if (entry.assembly != null) countAssembling(-entry.length);
-        entry.assembly = null;
+    private void showGuesses(long window, Map<Digest, Candidate> guesses) {
+        byte[] newest = null;
+        for (Map.Entry<Digest, Candidate> each : guesses.entrySet()) {
+            Candidate guess = each.getValue();
+            if (guess.shown || !guess.isWhole()) continue;
+            guess.shown = true;
+            newest = guess.bytes(each.getKey());
+        }
+        if (newest != null) sink.guess(window, newest);
+    }
+
+    private void dropCandidatesBefore(long window) {
+        while (!candidates.isEmpty() && candidates.firstKey() < window)
+            for (Candidate candidate : candidates.pollFirstEntry().getValue().values())
+                countAssembling(-candidate.length);
     }
 
     private void countAssembling(long bytes) {
@@ -276,6 +329,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     private void advanceTo(long window) {
+        dropCandidatesBefore(window);
         cursor = window;
         waitingSince = loop.nanos();
         entries.headMap(cursor - DIGESTS_KEPT).clear();

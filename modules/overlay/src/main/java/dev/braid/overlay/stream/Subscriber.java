@@ -19,6 +19,9 @@ final class Subscriber {
     /** The windows that have been answered, with their transfer unless the answer was that they are gone. */
     private final TreeMap<Long, Optional<Transfer>> answered = new TreeMap<>();
 
+    /** The last guess at each window that has no answer yet. */
+    private final TreeMap<Long, Transfer> guesses = new TreeMap<>();
+
     private Demand demand;
     private long firstWanted;
     private long heardAt;
@@ -65,6 +68,8 @@ final class Subscriber {
         firstWanted = passed >= firstWanted && passed < last.limit() ? passed : next.cursor();
         for (var transfer : answered.headMap(next.cursor()).values()) transfer.ifPresent(Transfer::cancel);
         answered.headMap(firstWanted).clear();
+        while (!guesses.isEmpty() && guesses.firstKey() < next.cursor())
+            guesses.pollFirstEntry().getValue().cancel();
         boolean shareChanged = next.share() != last.share() || next.hedged() != last.hedged();
         if (shareChanged)
             for (var transfer : answered.values())
@@ -81,9 +86,17 @@ final class Subscriber {
     void offer(OfferedFrame frame) {
         Link link = linkToAnswer(frame.window());
         if (link == null) return;
-
-        var transfer = new Transfer(this, frame);
+        Transfer transfer = guesses.remove(frame.window());
+        if (transfer == null || !transfer.confirm(frame)) transfer = new Transfer(this, frame, false);
         answered.put(frame.window(), Optional.of(transfer));
+        transfer.send(link);
+    }
+
+    void guess(OfferedFrame guess) {
+        Link link = linkToAnswer(guess.window());
+        if (link == null || !link.hasRoom() || !awaits(guess.window())) return;
+        var transfer = new Transfer(this, guess, true);
+        if (guesses.put(guess.window(), transfer) instanceof Transfer former) former.cancel();
         transfer.send(link);
     }
 
@@ -105,12 +118,17 @@ final class Subscriber {
     }
 
     /** Nothing may outlive the subscription: after a restart, the subscriber uses its number for another stream. */
-    void tell(Link link, WireWriter content) {
-        link.send(new Note(content, () -> closed));
+    void tell(Link link, WireWriter content, PacketChunk.Guard guard) {
+        link.send(new Note(content, () -> closed).guarded(guard));
+    }
+
+    private void tell(Link link, WireWriter content) {
+        tell(link, content, PacketChunk.Guard.NONE);
     }
 
     void close() {
         closed = true;
+        guesses.values().forEach(Transfer::cancel);
         for (var transfer : answered.values()) transfer.ifPresent(Transfer::cancel);
     }
 

@@ -41,7 +41,8 @@ public final class Subscriptions {
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");
         platform.metrics().gauge("braid_overlay_subscriptions", "Streams that this node receives", races::size);
-        links.read(PacketChunk.Type.SYMBOL, this::readSymbol);
+        links.read(PacketChunk.Type.SYMBOL, (from, in) -> readSymbol(from, in, false));
+        links.read(PacketChunk.Type.GUESSED_SYMBOL, (from, in) -> readSymbol(from, in, true));
         links.read(PacketChunk.Type.DIGEST, this::readDigest);
         links.read(PacketChunk.Type.GONE, this::readGone);
         links.read(PacketChunk.Type.PREPARING, this::readPreparing);
@@ -94,7 +95,7 @@ public final class Subscriptions {
         (repaired ? repairedFrames : wholeFrames).add(1);
     }
 
-    private void readSymbol(Link from, WireReader in) {
+    private void readSymbol(Link from, WireReader in, boolean isGuess) {
         Racer racer = readRacer(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
@@ -102,8 +103,8 @@ public final class Subscriptions {
         int block = in.bounded(layout.blocks() - 1);
         int index = in.u8();
         int offset = in.skip(layout.symbolBytes());
-        if (racer != null && racer.race.digest(racer, window, digest))
-            racer.race.symbol(window, layout, block, index, in.array(), offset);
+        if (racer != null && (isGuess || racer.race.digest(racer, window, digest)))
+            racer.race.symbol(window, digest, layout, block, index, in.array(), offset);
     }
 
     private void readDigest(Link from, WireReader in) {

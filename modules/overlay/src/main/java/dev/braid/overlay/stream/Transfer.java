@@ -29,6 +29,8 @@ final class Transfer {
 
     private final boolean isProtected;
     private final boolean isFetch;
+    private final boolean beganAsGuess;
+    private boolean isGuess;
     private boolean announced;
     /** Null once it is cancelled, since its symbols may stay in a queue for long. */
     private @Nullable OfferedFrame frame;
@@ -40,8 +42,9 @@ final class Transfer {
         int surplus;
     }
 
-    Transfer(Subscriber subscriber, OfferedFrame frame) {
+    Transfer(Subscriber subscriber, OfferedFrame frame, boolean isGuess) {
         this.subscriber = subscriber;
+        this.isGuess = beganAsGuess = isGuess;
         this.frame = frame;
         window = frame.window();
         digest = frame.digest();
@@ -60,9 +63,12 @@ final class Transfer {
         Share share = small || terms.hedged() ? Share.WHOLE : terms.share();
         if (window < terms.cursor()) share = Share.NONE;
         // Symbols may wait in a queue, and the subscriber needs to know early that this sender has the frame.
-        if (!announced && (share == Share.NONE || !small))
-            subscriber.tell(link, heading(Note.begin(PacketChunk.Type.DIGEST)));
-        announced = true;
+        if (!announced && !isGuess && (beganAsGuess || share == Share.NONE || !small))
+            subscriber.tell(
+                    link,
+                    heading(Note.begin(PacketChunk.Type.DIGEST)),
+                    beganAsGuess ? guard() : PacketChunk.Guard.NONE);
+        announced = !isGuess;
         if (share != Share.NONE)
             for (int block = 0; block < blocks.length; block++) send(link, block, share, demand.strand());
     }
@@ -103,6 +109,23 @@ final class Transfer {
         return SYMBOL_HEADER_BYTES + layout.symbolBytes();
     }
 
+    /** Becomes the frame's own transfer if it has guessed that, and otherwise ends. The subscriber keeps what it has been sent. */
+    boolean confirm(OfferedFrame offered) {
+        if (digest.equals(offered.digest())) isGuess = false;
+        else cancel();
+        return !isGuess;
+    }
+
+    /** Of two far senders, one copy on a detour is enough. */
+    private PacketChunk.Guard guard() {
+        Demand.Terms terms = subscriber.demand().terms();
+        return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
+            case NONE -> PacketChunk.Guard.NONE;
+            case HALF -> subscriber.demand().strand() % 2 == 0 ? PacketChunk.Guard.CUTS : PacketChunk.Guard.LOSS;
+            case WHOLE -> PacketChunk.Guard.CUTS;
+        };
+    }
+
     void cancel() {
         frame = null;
     }
@@ -131,7 +154,7 @@ final class Transfer {
 
         @Override
         public void write(WireWriter out) {
-            heading(out.u8(Type.SYMBOL.ordinal()))
+            heading(out.u8((isGuess ? Type.GUESSED_SYMBOL : Type.SYMBOL).ordinal()))
                     .varint(layout.frameBytes())
                     .varint(block)
                     .u8(index);
@@ -173,15 +196,9 @@ final class Transfer {
             return Transfer.this.window;
         }
 
-        /** Of two far senders, one copy on a detour is enough. */
         @Override
         public Guard guard() {
-            Demand.Terms terms = subscriber.demand().terms();
-            return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
-                case NONE -> Guard.NONE;
-                case HALF -> subscriber.demand().strand() % 2 == 0 ? Guard.CUTS : Guard.LOSS;
-                case WHOLE -> Guard.CUTS;
-            };
+            return Transfer.this.guard();
         }
 
         @Override

@@ -173,6 +173,11 @@ public final class FencedStreams implements FrameStreams {
         }
 
         @Override
+        public void guess(long window, byte[] frame) {
+            sink.guess(window, frame);
+        }
+
+        @Override
         public void mismatch(long window, NodeId one, NodeId other) {
             sink.mismatch(window, one, other);
         }

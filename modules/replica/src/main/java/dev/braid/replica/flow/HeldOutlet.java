@@ -41,6 +41,12 @@ public abstract class HeldOutlet implements FrameStreams.Outlet {
         release();
     }
 
+    /** A guess counts for nothing until its frame passes. */
+    @Override
+    public final void guess(long window, byte[] frame) {
+        outlet.guess(window, frame);
+    }
+
     @Override
     public final boolean needed(long window) {
         return outlet.needed(window);

@@ -47,6 +47,11 @@ public record LogWithHistory(SealedLog log, String trio, long latenessWindows, E
     }
 
     @Override
+    public void preview(long window, String stream, Consumer<Preview> reply) {
+        log.preview(window, stream, reply);
+    }
+
+    @Override
     public SealedLog delayedBy(long windows) {
         return new LogWithHistory(log.delayedBy(windows), trio, latenessWindows + windows, history);
     }

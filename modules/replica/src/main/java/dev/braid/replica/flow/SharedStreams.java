@@ -93,6 +93,11 @@ public final class SharedStreams {
         }
 
         @Override
+        public void guess(long window, byte[] frame) {
+            outlet.guess(window, sectionsOf(frame).get(index));
+        }
+
+        @Override
         public boolean needed(long window) {
             return outlet.needed(window);
         }

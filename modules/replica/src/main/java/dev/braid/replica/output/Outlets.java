@@ -64,6 +64,12 @@ public final class Outlets {
         for (Outflow outflow : outflows) if (outflow.wants.contains(window)) outflow.serve(frame);
     }
 
+    /** Sends ahead what a window's frame will probably be. It is not kept, so no want is ever met with it. */
+    public void guess(Frame guess) {
+        for (Outflow outflow : outflows)
+            if (guess.parts().get(outflow.range) instanceof byte[] part) outflow.outlet.guess(guess.window(), part);
+    }
+
     public boolean has(long window) {
         return cache.get(window) != null;
     }

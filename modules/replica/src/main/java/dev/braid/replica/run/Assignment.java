@@ -14,6 +14,7 @@ import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.FrameCache;
 import dev.braid.replica.output.Outlets;
+import dev.braid.replica.resources.Guessing;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class Assignment {
     public final Outlets outlets;
     public final MovingAverage inputBytes = new MovingAverage();
     public final Headroom headroom = new Headroom(this);
+    final Guessing guessing;
     long stateBytes;
     boolean dividesState;
     long runs;
@@ -64,6 +66,7 @@ public final class Assignment {
         tables = code.sharedTables().stream()
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
+        guessing = new Guessing(context.platform(), "later");
         baselines = new StageBaselines(this);
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, new FrameCache(context.frames(), 0), wanted);

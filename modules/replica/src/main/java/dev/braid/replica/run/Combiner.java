@@ -12,9 +12,11 @@ import dev.braid.replica.flow.TrioGroup;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Gives a key range of a {@link TrioGroup}'s frames as one stream, for as long as somebody reads that. It keeps nothing and only goes
@@ -38,6 +40,7 @@ final class Combiner implements FrameStreams.Source, ZoneInput.Listener {
     private Dataflow dataflow;
     private long next;
     private boolean busy;
+    private boolean hasNews;
 
     /** @param partition has the group for its zone, and the {@link KeyRange} for its slice */
     Combiner(
@@ -101,8 +104,15 @@ final class Combiner implements FrameStreams.Source, ZoneInput.Listener {
 
     @Override
     public void arrived(ZoneInput input) {
+        hasNews = true;
         if (inputs.stream().mapToLong(ZoneInput::heldBytes).sum() > MOST_HELD_BYTES) giveUp();
         else pump();
+    }
+
+    @Override
+    public void guessed() {
+        hasNews = true;
+        pump();
     }
 
     @Override
@@ -124,20 +134,29 @@ final class Combiner implements FrameStreams.Source, ZoneInput.Listener {
         long limit = Horizons.limit(code.query(), partition.stage());
         for (ZoneInput input : inputs)
             input.allowBefore(Math.min(limit, Math.min(input.fetchedBefore(), next + 1) + InputBudget.LIVE_WINDOWS));
-        if (wants.contains(next) && inputs.stream().allMatch(input -> input.readyBytes() >= 0)) combine(next++);
+        if (!wants.contains(next)) return;
+        long window = next;
+        if (inputs.stream().allMatch(input -> input.readyBytes() >= 0)) {
+            next++;
+            combine(ZoneInput::take, frame -> {
+                worker.endWindow();
+                if (wants.remove(window)) outlet.offer(window, frame);
+            });
+        } else if (hasNews && inputs.stream().allMatch(input -> input.likely() != null)) {
+            hasNews = false;
+            combine(input -> Objects.requireNonNull(input.likely()), frame -> outlet.guess(window, frame));
+        }
     }
 
-    private void combine(long window) {
-        List<byte[]> frames =
-                inputs.stream().map(input -> input.take().getFirst()).toList();
+    private void combine(Function<ZoneInput, List<byte[]>> framesOf, Consumer<byte[]> done) {
+        List<byte[]> frames = inputs.stream().map(framesOf).map(List::getFirst).toList();
         busy = true;
         worker.run(
                 true,
                 () -> FrameEnvelope.combine(frames, rows -> code.get().combine(partition.stage(), rows)),
                 frame -> {
                     busy = false;
-                    worker.endWindow();
-                    if (wants.remove(window)) outlet.offer(window, frame);
+                    done.accept(frame);
                     pump();
                 });
     }

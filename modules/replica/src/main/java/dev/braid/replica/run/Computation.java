@@ -11,9 +11,11 @@ import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -70,8 +72,16 @@ final class Computation {
     private @Nullable StageRunner runner;
     private Coverage coverage = Coverage.COMPLETE;
 
+    /** The window's frames so far, if it may be guessed, and so may have to be taken again. */
+    private @Nullable List<Delivery> kept;
+
+    private long keptBytes;
+
+    /** While there is one, the runner has unconfirmed rows. Only {@link #confirm} lets them stay. */
+    private @Nullable Result guess;
+
     Computation(Assignment assignment, Origin start, LongConsumer meter) {
-        this.meter = meter;
+        this.meter = bytes -> meter.accept(bytes + keptBytes);
         code = assignment.code;
         partition = assignment.partition;
         tables = assignment.tableUses();
@@ -83,6 +93,30 @@ final class Computation {
 
     Result perform(Step step) {
         return gauge.run(() -> work(step));
+    }
+
+    /** Only between windows. Says whether the next may be guessed. */
+    boolean allowGuesses(boolean wanted) {
+        kept = wanted && runner().canRewind() ? new ArrayList<>() : null;
+        keptBytes = 0;
+        return kept != null;
+    }
+
+    /** What the window would come to with these frames too. It must have begun. */
+    Result guess(List<Delivery> assumed, List<KeyRange> ranges) {
+        return gauge.run(() -> {
+            takeBackGuess();
+            assumed.forEach(this::feed);
+            guess = end(Ending.FINISH, ranges, List.of());
+            return guess;
+        });
+    }
+
+    /** Only between steps. The frames that the last guess assumed have come, so the window is finished. */
+    Result confirm() {
+        Result confirmed = Objects.requireNonNull(guess);
+        guess = null;
+        return confirmed;
     }
 
     /** Returns how much state it then has. */
@@ -112,24 +146,46 @@ final class Computation {
 
     private Result work(Step step) {
         StageRunner running = runner();
+        takeBackGuess();
         if (step.advance()) running.advance();
         List<FrozenState> frozen =
                 step.freezers().stream().map(freezer -> freezer.apply(running)).toList();
         for (Seed seed : step.seeds()) running.seed(seed.operator(), ownRows(seed));
         for (Delivery delivery : step.deliveries()) {
-            // An optional input may or may not have come, and what it leaves out reaches the result by the others.
-            boolean isCovered = !delivery.lagged() && !running.optionalInputs().contains(delivery.edgeIndex());
-            for (byte[] frame : delivery.frames()) {
-                FrameEnvelope envelope = FrameEnvelope.decode(frame);
-                if (isCovered) coverage = coverage.merge(envelope.coverage());
-                running.accept(delivery.edgeIndex(), envelope.payload());
-                for (byte[] rows : envelope.late()) running.acceptLate(delivery.edgeIndex(), rows);
+            if (kept != null && step.ending() == Ending.STAY_OPEN) {
+                kept.add(delivery);
+                for (byte[] frame : delivery.frames()) keptBytes += frame.length;
             }
-            if (delivery.last()) running.complete(delivery.edgeIndex());
+            feed(delivery);
         }
+        return end(step.ending(), step.ranges(), frozen);
+    }
+
+    private void takeBackGuess() {
+        if (guess == null) return;
+        guess = null;
+        runner().rewind();
+        Objects.requireNonNull(kept).forEach(this::feed);
+    }
+
+    private void feed(Delivery delivery) {
+        StageRunner running = runner();
+        // An optional input may or may not have come, and what it leaves out reaches the result by the others.
+        boolean isCovered = !delivery.lagged() && !running.optionalInputs().contains(delivery.edgeIndex());
+        for (byte[] frame : delivery.frames()) {
+            FrameEnvelope envelope = FrameEnvelope.decode(frame);
+            if (isCovered) coverage = coverage.merge(envelope.coverage());
+            running.accept(delivery.edgeIndex(), envelope.payload());
+            for (byte[] rows : envelope.late()) running.acceptLate(delivery.edgeIndex(), rows);
+        }
+        if (delivery.last()) running.complete(delivery.edgeIndex());
+    }
+
+    private Result end(Ending ending, List<KeyRange> ranges, List<FrozenState> frozen) {
+        StageRunner running = runner();
         Coverage covered = coverage;
-        if (step.ending() != Ending.STAY_OPEN) coverage = Coverage.COMPLETE;
-        if (step.ending() != Ending.FINISH)
+        if (ending != Ending.STAY_OPEN) coverage = Coverage.COMPLETE;
+        if (ending != Ending.FINISH)
             return new Result(
                     frozen,
                     null,
@@ -140,7 +196,7 @@ final class Computation {
                     running.needsOptionalInputs());
         long window = running.window();
         Frame frame = Frame.whole(window, new FrameEnvelope(covered, running.finish(), running.lateRows()).encode())
-                .divided(step.ranges(), code, stage);
+                .divided(ranges, code, stage);
         return new Result(
                 frozen,
                 frame,
@@ -148,7 +204,7 @@ final class Computation {
                 running.stateBytes(),
                 dividesState,
                 running.optionalInputs(),
-                false);
+                running.needsOptionalInputs());
     }
 
     private byte[] ownRows(Seed seed) {

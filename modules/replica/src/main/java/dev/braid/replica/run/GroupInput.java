@@ -99,6 +99,10 @@ final class GroupInput {
         inputs.forEach(ZoneInput::announce);
     }
 
+    void combinerGuessed(byte[] frame) {
+        for (ZoneInput input : inputs) input.addGuess(isHost(input) ? frame : NO_FRAME);
+    }
+
     void readEachTrio() {
         combinedFrom = awaited() + DIRECT_WINDOWS;
         switchTo(false);

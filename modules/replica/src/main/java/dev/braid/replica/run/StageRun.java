@@ -4,8 +4,11 @@ import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.KeyRange;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
+import dev.braid.replica.resources.Guessing;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.table.TableFetch;
 import dev.braid.wire.Digest;
@@ -23,6 +26,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** Fewer bytes than this wait for the rest of their window, since a hand-off would cost more than it saves. */
     private static final int FEED_BYTES = 4096;
 
+    /** A stage that is nearer than this to a limit doesn't guess, since a guess that fails costs the run its state. */
+    private static final int SAFE_PERCENT = 60;
+
     private static final long WINDOW_NANOS = Windows.LENGTH_MILLIS * 1_000_000;
     private static final long STALL_NANOS = 1_000_000_000;
 
@@ -32,6 +38,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
         /** The input of this window is no longer kept anywhere. */
         void gone(StageRun run, long window);
+
+        /** A guess has failed half way, so the run can't go on. The query may be sound. */
+        void spoiled(StageRun run);
 
         void disputed(String reason);
     }
@@ -72,6 +81,14 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private Pace pace = Pace.LIVE;
     private Set<Integer> optionalEdges = Set.of();
     private boolean needsOptionalEdges;
+
+    /** The same of the last frame or guess that it made. */
+    private boolean neededOptionalEdges;
+
+    /** Of the guess that stands. */
+    private @Nullable Assumptions assumptions;
+
+    private int guessesLeft;
     private long next;
     private long end = Long.MAX_VALUE;
     private long finishedNanos;
@@ -298,6 +315,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     }
 
     @Override
+    public void guessed() {
+        pump();
+    }
+
+    @Override
     public void partArrived() {
         pump();
     }
@@ -367,6 +389,12 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             replayReady(replay);
             return;
         }
+        Assumptions.Verdict verdict = assumptions == null ? null : assumptions.check(probablyNeeded());
+        if (verdict == Assumptions.Verdict.CONFIRMED) confirm();
+        else if (verdict != Assumptions.Verdict.OPEN) goOn();
+    }
+
+    private void goOn() {
         boolean lacksRequired = false;
         boolean lacksOptional = false;
         boolean requiredAreFed = true;
@@ -386,8 +414,66 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         boolean complete = !lacksRequired && (!lacksOptional || (requiredAreFed && !needsOptionalEdges));
         if (complete && (timedByInput || hasEnded())) perform(Goal.FINISH);
         else if (!complete && !lacksRequired && !requiredAreFed) perform(Goal.FEED);
-        else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(Goal.FEED);
+        else if (!complete && timedByInput && canGuess()) guess();
+        else if (assumptions != null || (readyBytes >= FEED_BYTES && !awaitsUpkeep())) perform(Goal.FEED);
         else if (timer == null && complete) wakeAtWindowsEnd();
+    }
+
+    /** The inputs that it has yet to take for the window. */
+    private List<ZoneInput> awaited() {
+        return inputs.stream().filter(input -> input.window() == next).toList();
+    }
+
+    private List<ZoneInput> probablyNeeded() {
+        return awaited().stream()
+                .filter(input -> neededOptionalEdges || needsOptionalEdges || !optionalEdges.contains(input.edgeIndex))
+                .toList();
+    }
+
+    private boolean canGuess() {
+        if (guessesLeft == 0) return false;
+        List<ZoneInput> needed = probablyNeeded();
+        return needed.stream().allMatch(input -> input.likely() != null) && assignment.guessing.isAllowed();
+    }
+
+    /** What is certain goes first, in a step of its own, so that a failure there is the query's. */
+    private void guess() {
+        if (advanceOwed || assumptions != null || awaited().stream().anyMatch(input -> input.readyBytes() >= 0)) {
+            perform(Goal.FEED);
+            return;
+        }
+        guessesLeft--;
+        busy = true;
+        var made = new Assumptions(awaited());
+        List<Computation.Delivery> deliveries = made.deliveries();
+        List<KeyRange> ranges = assignment.outlets.ranges();
+        assignment.worker.run(
+                isAwaited(), () -> Guessing.attempt(() -> computation.guess(deliveries, ranges)), outcome -> {
+                    if (closed) return;
+                    if (outcome.isEmpty()) {
+                        assignment.guessing.failed();
+                        listener.spoiled(this);
+                        return;
+                    }
+                    assumptions = made;
+                    neededOptionalEdges = outcome.get().needsOptionalEdges();
+                    Frame frame = Objects.requireNonNull(outcome.get().frame());
+                    // A console node does nothing with a guess, so only a large one saves it time.
+                    boolean isOfUse =
+                            assignment.partition.stage() != assignment.query().finalStage()
+                                    || frame.whole().length > FEED_BYTES;
+                    if (isOfUse && made.check(probablyNeeded()) == Assumptions.Verdict.OPEN)
+                        assignment.outlets.guess(frame);
+                    busy = false;
+                    pump();
+                });
+    }
+
+    private void confirm() {
+        assumptions = null;
+        assignment.guessing.hit();
+        takeReady();
+        performed(computation.confirm(), List.of(), true);
     }
 
     /** A replay that nobody waits for keeps its inputs in step, which suits a narrow link. */
@@ -475,6 +561,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     private void hand(Computation.Step step, List<Freeze> due) {
         boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
+        if (assumptions != null) assignment.guessing.missed();
+        assumptions = null;
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
         assignment.worker.run(
@@ -491,9 +579,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             if (bytes < 0) continue;
             windowBytes += bytes;
             List<byte[]> frames = input.take();
-            boolean last = true;
-            for (ZoneInput other : inputs) last &= other.edgeIndex != input.edgeIndex || other.window() > next;
-            deliveries.add(new Computation.Delivery(input.edgeIndex, input.edge.lagWindows() > 0, frames, last));
+            deliveries.add(input.delivery(frames, awaited()));
         }
         return deliveries;
     }
@@ -529,6 +615,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         assignment.inputBytes.add(Math.max(1, windowBytes));
         assignment.worker.endWindow();
         assignment.headroom.endWindow(computation.takeStrain());
+        neededOptionalEdges = result.needsOptionalEdges();
+        boolean hasRoom = assignment.headroom.limitPercent() < SAFE_PERCENT
+                && assignment.context.memory().freeBytes() > 4 * windowBytes;
+        guessesLeft = computation.allowGuesses(settled && right() && hasRoom) ? FrameStreams.MOST_GUESSES : 0;
         windowBytes = 0;
         burstBytes = burstBytes * 7 / 8;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));

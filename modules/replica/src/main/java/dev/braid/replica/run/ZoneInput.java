@@ -32,6 +32,9 @@ final class ZoneInput {
 
         /** A frame has begun to arrive. */
         default void arriving() {}
+
+        /** There is a new guess at some frame. */
+        default void guessed() {}
     }
 
     final int edgeIndex;
@@ -140,6 +143,19 @@ final class ZoneInput {
         return false;
     }
 
+    /** The next window's frames, with a guess for each that has not come. Null if there is neither. */
+    @Nullable
+    List<byte[]> likely() {
+        var frames = new ArrayList<byte[]>(slices.size());
+        for (Slice slice : slices) {
+            byte[] frame = slice.frames.isEmpty() ? slice.guess : slice.frames.getFirst();
+            if (frame == null) return null;
+            frames.add(frame);
+        }
+        frames.remove(GroupInput.NO_FRAME);
+        return slices.isEmpty() ? null : frames;
+    }
+
     List<byte[]> take() {
         window++;
         var frames = new ArrayList<byte[]>(slices.size());
@@ -148,12 +164,20 @@ final class ZoneInput {
         return frames;
     }
 
+    /** @param later the inputs whose frames of the window are still to be delivered */
+    Computation.Delivery delivery(List<byte[]> frames, List<ZoneInput> later) {
+        boolean last = later.stream().noneMatch(other -> other.edgeIndex == edgeIndex);
+        return new Computation.Delivery(edgeIndex, edge.lagWindows() > 0, frames, last);
+    }
+
     /** Goes past the next window, whether or not its frames have come. */
     void skip() {
         window++;
         for (Slice slice : slices)
-            if (slice.frames.isEmpty()) slice.subscription.skipTo(window - edge.lagWindows());
-            else slice.removeFirst();
+            if (slice.frames.isEmpty()) {
+                slice.guess = null;
+                slice.subscription.skipTo(window - edge.lagWindows());
+            } else slice.removeFirst();
     }
 
     long allowedBefore() {
@@ -209,6 +233,11 @@ final class ZoneInput {
         slices.getFirst().add(frame);
     }
 
+    /** The same for a guess at it. */
+    void addGuess(byte[] frame) {
+        slices.getFirst().guess = frame;
+    }
+
     void announce() {
         listener.arrived(this);
     }
@@ -251,12 +280,16 @@ final class ZoneInput {
         Producer producer;
         List<NodeId> standIns = List.of();
 
+        /** At the frame after those. The overlay counts its bytes. */
+        byte @Nullable [] guess;
+
         Slice(Producer producer) {
             this.producer = producer;
             subscribe();
         }
 
         void add(byte[] frame) {
+            guess = null;
             frames.add(frame);
             hold(frame.length);
             lastFrameBytes = frame.length;
@@ -273,6 +306,7 @@ final class ZoneInput {
         }
 
         void subscribeAgain() {
+            guess = null;
             subscription.close();
             subscribe();
             if (!standIns.isEmpty()) tellSenders();
@@ -334,6 +368,13 @@ final class ZoneInput {
             add(frame);
             if (group != null) group.trioGave();
             announce();
+        }
+
+        @Override
+        public void guess(long frameWindow, byte[] frame) {
+            if (combinedIn() instanceof GroupInput its) its.combinerGuessed(frame);
+            else guess = frame;
+            listener.guessed();
         }
 
         @Override

@@ -22,10 +22,15 @@ final class Division {
 
     /** One of so many runs of batches that have about as many rows each. */
     static List<Batch> share(List<Batch> batches, int index, int shares) {
-        long rows = 0;
-        for (Batch batch : batches) rows += batch.rowCount();
+        long rows = rows(batches);
         int until = index == shares - 1 ? batches.size() : after(batches, rows * (index + 1) / shares);
         return batches.subList(after(batches, rows * index / shares), until);
+    }
+
+    static long rows(List<Batch> batches) {
+        long rows = 0;
+        for (Batch batch : batches) rows += batch.rowCount();
+        return rows;
     }
 
     /** A window takes scan / shares + merge * (shares - 1), which is least at the root of their ratio. */

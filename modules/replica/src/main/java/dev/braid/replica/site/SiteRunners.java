@@ -74,10 +74,11 @@ final class SiteRunners {
 
     synchronized void giveBack(Metered metered) {
         idle.add(metered);
-        while (idle.size() > mostIdle) {
-            MemoryBudget.Account spare = idle.remove().account();
-            spare.close();
-            accounts.remove(spare);
-        }
+        while (idle.size() > mostIdle) discard(idle.remove());
+    }
+
+    synchronized void discard(Metered metered) {
+        metered.account().close();
+        accounts.remove(metered.account());
     }
 }

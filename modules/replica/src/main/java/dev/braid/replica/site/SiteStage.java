@@ -20,6 +20,8 @@ import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.output.Frame;
 import dev.braid.replica.output.FrameCache;
 import dev.braid.replica.output.Outlets;
+import dev.braid.replica.resources.Guessing;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.Worker;
 import dev.braid.replica.run.StageContext;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A site stage at one member of its trio. It has no state, and computes a window from the seal when that is wanted. */
 final class SiteStage {
@@ -59,6 +62,10 @@ final class SiteStage {
     private final long firstNeeded;
     private final Loop loop;
     private final boolean retains;
+    private final boolean isReadAtOnce;
+    private final Guessing guessing;
+    private final MemoryBudget memory;
+    private @Nullable Fold fold;
     private long limit;
     private long servingFrom;
     private long unmet;
@@ -86,6 +93,11 @@ final class SiteStage {
         this.idle = idle;
         loop = context.loop();
         retains = retainedWindows(query, partition.stage()) > 0;
+        isReadAtOnce = query.plan().stages().stream()
+                .flatMap(consumer -> consumer.inputs().stream())
+                .anyMatch(edge -> edge.from() == partition.stage() && edge.lagWindows() == 0);
+        guessing = new Guessing(context.platform(), "site");
+        memory = context.memory();
         stream = query.logStreamOf(partition.stage());
         // A change to a table with a primary key that turns out late is made again.
         feedsTable = code.latePaths().leave(partition.stage())
@@ -149,6 +161,34 @@ final class SiteStage {
             loop.schedule(PATIENCE_NANOS, idle);
         }
         return now - unmetSinceNanos < PATIENCE_NANOS;
+    }
+
+    /** Whether a window's seal will find somebody waiting for it, and the heap has room to spare. */
+    boolean mayBeginEarly(long window) {
+        return isReadAtOnce
+                && work.isDivisible()
+                && window < limit
+                && outlets.needed(window)
+                && worker.mayBeLive(window)
+                && memory.freeBytes() > memory.limitBytes() / 4;
+    }
+
+    /** @param previewed the window's batches so far, in the same list each time */
+    void fold(long window, List<Batch> previewed) {
+        foldOf(window, previewed).advance(null);
+    }
+
+    /** The same, and it then guesses that the seal will have just those, and give these sources up. */
+    void guess(long window, List<Batch> previewed, List<String> absent) {
+        Coverage coverage = Coverage.of(site, partition.zone(), stream, absent.size(), absent, isOnlyTrio);
+        foldOf(window, previewed).advance(new Fold.Terms(outlets.ranges(), coverage));
+    }
+
+    private Fold foldOf(long window, List<Batch> previewed) {
+        if (fold != null && fold.window == window) return fold;
+        if (fold != null) fold.drop();
+        fold = new Fold(window, previewed, work, worker, guessing, outlets::guess);
+        return fold;
     }
 
     /** Whether consoles may be waiting for an old window. */
@@ -216,16 +256,42 @@ final class SiteStage {
             release = released;
             if (equals(old)) replays.add(1);
             List<KeyRange> ranges = outlets.ranges();
-            work.run(
-                    urgent,
-                    sealed.window(),
-                    sealed.batches(),
-                    (runner, unscanned) -> encoders(runner, sealed, unscanned, ranges),
-                    parts -> {
-                        outlets.publish(Frame.of(sealed.window(), ranges, parts));
-                        worker.endWindow();
-                        finish();
-                    });
+            Consumer<Fold.Rest> complete = rest -> {
+                if (rest.frame() instanceof Frame frame) publish(frame);
+                else
+                    work.run(
+                            urgent,
+                            sealed.window(),
+                            rest.scanned(),
+                            rest.batches(),
+                            (runner, unscanned) -> encoders(runner, sealed, unscanned, ranges),
+                            parts -> publish(Frame.of(sealed.window(), ranges, parts)));
+            };
+            if (fold instanceof Fold begun && begun.window == sealed.window()) {
+                fold = null;
+                begun.end(
+                        sealed.batches(),
+                        hasLateRows(sealed) ? null : new Fold.Terms(ranges, coverageOf(sealed)),
+                        complete);
+            } else complete.accept(new Fold.Rest(null, null, sealed.batches()));
+        }
+
+        private void publish(Frame frame) {
+            outlets.publish(frame);
+            worker.endWindow();
+            finish();
+        }
+
+        private boolean hasLateRows(SealedLog.SealedWindow sealed) {
+            return feedsTable && !sealed.arrivals().isEmpty();
+        }
+
+        private Coverage coverageOf(SealedLog.SealedWindow sealed) {
+            return Coverage.of(site, partition.zone(), stream, sealed, isOnlyTrio);
+        }
+
+        boolean isBusy() {
+            return busy;
         }
 
         void gone() {
@@ -241,12 +307,11 @@ final class SiteStage {
         private List<Supplier<byte[]>> encoders(
                 SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
             List<Supplier<byte[]>> rows = runner.encoders(sealed.window(), unscanned, ranges);
-            List<byte[]> late =
-                    feedsTable && !sealed.arrivals().isEmpty() ? runner.runLate(sealed.arrivals()) : List.of();
+            List<byte[]> late = hasLateRows(sealed) ? runner.runLate(sealed.arrivals()) : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();
-            Coverage coverage = Coverage.of(site, partition.zone(), stream, sealed, isOnlyTrio);
+            Coverage coverage = coverageOf(sealed);
             return IntStream.range(0, ranges.size())
                     .<Supplier<byte[]>>mapToObj(range ->
                             () -> FrameEnvelope.ofPart(coverage, rows.get(range).get(), lateParts, range)

@@ -52,13 +52,16 @@ public final class SiteStages {
     private final SealedLog log;
     private final SequencedMap<Partition, SiteStage> stages = new LinkedHashMap<>();
     private final Map<Demand, Integer> heldWindows = new EnumMap<>(Demand.class);
+    private final Previewer previewer;
     private boolean pumpDue;
 
     public SiteStages(StageContext context, Site site, SealedLog log) {
         this.context = context;
         this.site = site;
         this.log = log;
+        previewer = new Previewer(context.loop(), log, stages.values());
         log.watch(this::pump);
+        log.watch(previewer::follow);
     }
 
     public SealedLog log() {

@@ -2,6 +2,7 @@ package dev.braid.replica.site;
 
 import dev.braid.frame.Batch;
 import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
@@ -9,11 +10,14 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a site stage's windows on workers: in one task each, or in one for each share of the batches, one that merges those, and one for each key range. */
 final class SiteWork {
-    private record Scanned(SiteRunners.Metered holder, long nanos) {}
+    /** A runner that has some of a window's rows. */
+    record Scanned(SiteRunners.Metered holder, long rows, long nanos) {}
 
     private record Merged<T>(T result, long scanNanos, long mergeNanos) {}
 
@@ -38,23 +42,83 @@ final class SiteWork {
         });
     }
 
-    /** @param finish gets a runner, on a worker, with those of the batches that it has yet to scan, and gives an encoder for each key range */
+    boolean isDivisible() {
+        return divisible;
+    }
+
+    /**
+     * @param begun has some of the window's rows already, and the batches have the rest
+     * @param finish gets a runner, on a worker, with those of the batches that it has yet to scan, and gives an encoder for each key range
+     */
     void run(
             boolean urgent,
             long window,
+            @Nullable Scanned begun,
             List<Batch> batches,
             BiFunction<SiteRunner, List<Batch>, List<Supplier<byte[]>>> finish,
             Consumer<List<byte[]>> done) {
-        int shares = divisible ? worker.divideAmong(division.shares()) : 1;
-        if (shares == 1)
+        int threads = divisible ? worker.divideAmong(division.shares()) : 1;
+        long rows = Division.rows(batches);
+        int shares = begun == null ? threads : (int) Math.max(1, threads * rows / Math.max(1, begun.rows + rows));
+        if (threads == 1)
             run(
                     urgent,
                     window,
+                    begun,
                     batches,
                     1,
                     finish.andThen(all -> all.stream().map(Supplier::get).toList()),
                     done);
-        else run(urgent, window, batches, shares, finish, encoders -> encodeAtOnce(urgent, window, encoders, done));
+        else
+            run(
+                    urgent,
+                    window,
+                    begun,
+                    batches,
+                    shares,
+                    finish,
+                    encoders -> encodeAtOnce(urgent, window, encoders, done));
+    }
+
+    /** On a worker, adds batches to what has been scanned, if anything has. */
+    Scanned scan(@Nullable Scanned before, long window, List<Batch> batches) {
+        Scanned so = before == null ? new Scanned(runners.take(), 0, 0) : before;
+        long startNanos = loop.threadCpuNanos();
+        return orDiscard(so, runner -> {
+            runner.scan(window, batches);
+            return new Scanned(
+                    so.holder, so.rows + Division.rows(batches), so.nanos + loop.threadCpuNanos() - startNanos);
+        });
+    }
+
+    /** On a worker, each range's rows so far. */
+    List<byte[]> peek(Scanned scanned, long window, List<KeyRange> ranges) {
+        return orDiscard(
+                scanned,
+                runner -> runner.peek(runner, window, ranges).stream()
+                        .map(Supplier::get)
+                        .toList());
+    }
+
+    /** Frees a runner whose rows are not needed. */
+    void clear(Scanned scanned) {
+        worker.run(
+                true,
+                () -> {
+                    scanned.holder.runner().clear();
+                    return scanned.holder;
+                },
+                runners::giveBack);
+    }
+
+    private <T> T orDiscard(Scanned scanned, Function<SiteRunner, T> work) {
+        T result = null;
+        try {
+            result = work.apply(scanned.holder.runner());
+            return result;
+        } finally {
+            if (result == null) runners.discard(scanned.holder);
+        }
     }
 
     private void encodeAtOnce(
@@ -72,6 +136,7 @@ final class SiteWork {
     private <T> void run(
             boolean urgent,
             long window,
+            @Nullable Scanned begun,
             List<Batch> batches,
             int shares,
             BiFunction<SiteRunner, List<Batch>, T> finish,
@@ -86,14 +151,15 @@ final class SiteWork {
             done.accept(merged.result);
         };
         if (shares == 1) {
-            worker.run(urgent, window, () -> merge(List.of(scan(window, batches)), finish), measure);
+            worker.run(urgent, window, () -> merge(List.of(scan(begun, window, batches)), finish), measure);
             return;
         }
         var scanned = new ArrayList<Scanned>();
         for (int i = 0; i < shares; i++) {
             int index = i;
-            worker.run(urgent, window, () -> scan(window, Division.share(batches, index, shares)), share -> {
-                scanned.add(share);
+            Scanned before = i == 0 ? begun : null;
+            worker.run(urgent, window, () -> scan(before, window, Division.share(batches, index, shares)), share -> {
+                scanned.add(index == 0 ? 0 : scanned.size(), share);
                 if (scanned.size() == shares) worker.run(urgent, window, () -> merge(scanned, finish), measure);
             });
         }
@@ -101,13 +167,6 @@ final class SiteWork {
 
     void close() {
         runners.close();
-    }
-
-    private Scanned scan(long window, List<Batch> share) {
-        SiteRunners.Metered holder = runners.take();
-        long startNanos = loop.threadCpuNanos();
-        holder.runner().scan(window, share);
-        return new Scanned(holder, loop.threadCpuNanos() - startNanos);
     }
 
     private <T> Merged<T> merge(List<Scanned> shares, BiFunction<SiteRunner, List<Batch>, T> finish) {

@@ -365,6 +365,13 @@ public final class StageReplica {
         }
 
         @Override
+        public void spoiled(StageRun run) {
+            if (run.equals(recovery.live())) recovery.drop();
+            else backfill.drop();
+            reviewIn(0);
+        }
+
+        @Override
         public void disputed(String reason) {
             Query query = assignment.query();
             for (Replica last : assignment.dataflow().replicas(query.id(), query.finalStage(), ""))

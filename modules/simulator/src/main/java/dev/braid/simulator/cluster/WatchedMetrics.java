@@ -39,6 +39,8 @@ public final class WatchedMetrics implements Metrics {
             return _ -> {
                 throw new Violation("placer-fault", "the placer met an exception, which its log has");
             };
+        if (name.equals("braid_guesses_total"))
+            return amount -> census.add("guess", labels[1] + " " + labels[3], amount);
         if (!COUNTED.contains(name)) return NONE.counter(name, help);
         // Only these labels have a few values that say what happened. The others name queries and trios.
         String what = labels.length == 2 && List.of("reason", "from", "way").contains(labels[0])
