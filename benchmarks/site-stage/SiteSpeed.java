@@ -13,6 +13,8 @@ import dev.braid.operators.share.SharedPlan;
 import dev.braid.operators.vector.Limits;
 import dev.braid.sql.SqlPlanner;
 import java.lang.management.ManagementFactory;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,62 +26,89 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /** The CPU time of one site's stages on one thread, from batches' bytes to frames. The README has its options. */
-public class SiteSpeed {
+public class SiteSpeed implements Runnable {
     static final long FIRST = 1_799_145_600L;
     static final int WINDOWS = 4;
     static final long SEED = Long.getLong("seed", 1);
     static final boolean IS_WIDE = Boolean.getBoolean("wide");
-    static final boolean IS_ALONE = Boolean.getBoolean("alone");
+    static final boolean IS_ALONE = Boolean.getBoolean("alone") || !hasSharedScan();
 
-    public static void main(String[] args) throws Exception {
-        int rows = Integer.parseInt(args[1]), rounds = Integer.parseInt(args[2]);
-        String script = Files.readString(Path.of("examples/lanternet.sql"))
-                + (IS_WIDE ? Data.MORE_COLUMNS : "")
-                + (args[0].endsWith(".sql") ? Files.readString(Path.of(args[0])) : Queries.draw(Integer.parseInt(args[0]) - 3));
-        var windows = new ArrayList<List<Batch>>();
+    final List<List<Batch>> windows = new ArrayList<>();
+    final List<SiteRunner> stages;
+    final Shared shared;
+    final List<byte[]> frames = new ArrayList<>();
+    final List<long[]> nanos = new ArrayList<>();
+    final int rows;
+
+    public SiteSpeed(String queries, int rows) throws Exception {
+        this.rows = rows;
         for (int w = 0; w < WINDOWS; w++) windows.add(Data.draw(FIRST + w, rows));
-        List<SiteRunner> stages = stages(script);
-        // As for protected queries.
-        Limits.lifted(() -> measure(stages, windows, rows, rounds));
+        stages = stages(Files.readString(Path.of("examples/lanternet.sql"))
+                + (IS_WIDE ? Data.MORE_COLUMNS : "")
+                + (queries.endsWith(".sql") ? Files.readString(Path.of(queries)) : Queries.draw(Integer.parseInt(queries) - 3)));
+        shared = IS_ALONE ? null : new Shared(stages);
     }
 
-    static int measure(List<SiteRunner> stages, List<List<Batch>> windows, int rows, int rounds) {
-        Shared shared = IS_ALONE ? null : new Shared(stages);
-        var nanos = new long[4][rounds];
-        var frames = new ArrayList<byte[]>();
-        for (int round = 0; round < rounds; round++) {
-            long window = FIRST + round % WINDOWS;
-            List<Batch> batches = windows.get(round % WINDOWS);
-            frames.clear();
-            long start = now(), scanned = start, sorted = start;
-            if (shared == null) for (SiteRunner stage : stages) frames.add(stage.run(window, batches));
-            else {
-                shared.scan(window, batches);
-                scanned = now();
-                shared.sort();
-                sorted = now();
-                shared.finish(window, batches, frames);
-            }
-            long end = now();
-            nanos[0][round] = end - start;
-            nanos[1][round] = scanned - start;
-            nanos[2][round] = sorted - scanned;
-            nanos[3][round] = end - sorted;
+    /** Each build has a class loader of its own, and they take turns, so that all see the same machine. */
+    public static void main(String[] args) throws Exception {
+        var builds = new LinkedHashMap<String, Runnable>();
+        for (String build : Arrays.copyOfRange(args, 3, args.length)) {
+            var path = new ArrayList<URL>();
+            for (String entry : (build + ":" + System.getProperty("java.class.path")).split(":"))
+                if (!entry.endsWith("/*")) path.add(Path.of(entry).toUri().toURL());
+                else try (var jars = Files.list(Path.of(entry).getParent())) {
+                    for (Path jar : jars.toList()) path.add(jar.toUri().toURL());
+                }
+            var loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+            Thread.currentThread().setContextClassLoader(loader);
+            builds.put(build + ": ", (Runnable) loader.loadClass("SiteSpeed").getConstructors()[0].newInstance(args[0], Integer.parseInt(args[1])));
         }
-        if (shared != null)
-            for (int s = 0; s < stages.size(); s++) {
-                int last = (rounds - 1) % WINDOWS;
-                if (!Arrays.equals(frames.get(s), stages.get(s).run(FIRST + last, windows.get(last))))
-                    throw new AssertionError("sharing has changed the frame of stage " + s);
-            }
-        System.out.printf(
-                "%,d rows, %d stages: %.1f ns a row (scan %.1f, sort %.1f, read and encode %.1f), %,d B, hash %08x%n",
-                rows, stages.size(), median(nanos[0]) / rows, median(nanos[1]) / rows, median(nanos[2]) / rows, median(nanos[3]) / rows,
-                frames.stream().mapToLong(frame -> frame.length).sum(), frames.stream().map(Arrays::hashCode).toList().hashCode());
-        return 0;
+        if (builds.isEmpty()) builds.put("", new SiteSpeed(args[0], Integer.parseInt(args[1])));
+        for (int round = 0; round < Integer.parseInt(args[2]); round++) builds.values().forEach(Runnable::run);
+        builds.forEach((name, build) -> System.out.println(name + build));
     }
 
-    /** A class of its own, so that {@code -Dalone} also runs on releases that had no shared scan. */
+    /** One window, with no limits, as for protected queries. */
+    @Override
+    public void run() {
+        int turn = nanos.size() % WINDOWS;
+        nanos.add(Limits.lifted(() -> time(FIRST + turn, windows.get(turn))));
+    }
+
+    long[] time(long window, List<Batch> batches) {
+        frames.clear();
+        long start = now(), scanned = start, sorted = start;
+        if (shared == null) for (SiteRunner stage : stages) frames.add(stage.run(window, batches));
+        else {
+            shared.scan(window, batches);
+            scanned = now();
+            shared.sort();
+            sorted = now();
+            shared.finish(window, batches, frames);
+        }
+        long end = now();
+        return new long[] {end - start, scanned - start, sorted - scanned, end - sorted};
+    }
+
+    @Override
+    public String toString() {
+        int last = (nanos.size() - 1) % WINDOWS;
+        for (int s = 0; s < stages.size() && shared != null; s++) {
+            SiteRunner stage = stages.get(s);
+            if (!Arrays.equals(frames.get(s), Limits.lifted(() -> stage.run(FIRST + last, windows.get(last)))))
+                throw new AssertionError("sharing has changed the frame of stage " + s);
+        }
+        return "%,d rows, %d stages: %.1f ns a row%s, %,d B, hash %08x".formatted(
+                rows, stages.size(), median(0),
+                shared == null ? "" : " (scan %.1f, sort %.1f, read and encode %.1f)".formatted(median(1), median(2), median(3)),
+                frames.stream().mapToLong(frame -> frame.length).sum(), frames.stream().map(Arrays::hashCode).toList().hashCode());
+    }
+
+    static boolean hasSharedScan() {
+        return Arrays.stream(Engine.class.getMethods()).anyMatch(method -> method.getName().equals("sharedScan"));
+    }
+
+    /** A class of its own, so that the rest also runs on releases that had no shared scan. */
     static final class Shared {
         final List<SiteRunner> stages;
         final OpenWindow scan;
@@ -113,7 +142,7 @@ public class SiteSpeed {
     static List<SiteRunner> stages(String script) throws Exception {
         var families = new LinkedHashMap<Object, List<Candidate>>();
         var plans = new LinkedHashMap<Object, QueryPlan>();
-        for (Planner.Declaration it : new SqlPlanner().plan(List.of(), script))
+        for (Planner.Declaration it : plan(script))
             if (it instanceof Planner.DeclaredQuery query) {
                 var candidate = new Candidate(query.plan(), 0);
                 Object family = Objects.requireNonNullElse(candidate.family(), query.name());
@@ -130,14 +159,24 @@ public class SiteSpeed {
         return stages;
     }
 
+    /** A script has at most 200 statements. */
+    static List<Planner.Declaration> plan(String script) throws Exception {
+        String[] parts = script.split("(?=CREATE QUERY d[0-9]*00 )");
+        String definitions = script.substring(0, script.indexOf("CREATE QUERY region_health"))
+                + (IS_WIDE ? Data.MORE_COLUMNS + Queries.WIDE : "");
+        var planned = new ArrayList<Planner.Declaration>();
+        for (int p = 0; p < parts.length; p++) planned.addAll(new SqlPlanner().plan(List.of(), (p == 0 ? "" : definitions) + parts[p]));
+        return planned;
+    }
+
     static long now() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     /** Of the later half. */
-    static double median(long[] all) {
-        long[] late = Arrays.stream(all).skip(all.length / 2).sorted().toArray();
-        return late[late.length / 2];
+    double median(int part) {
+        long[] late = nanos.stream().skip(nanos.size() / 2).mapToLong(round -> round[part]).sorted().toArray();
+        return (double) late[late.length / 2] / rows;
     }
 
     /** The lab's: 2 million prefixes, Zipf 1, a quarter IPv6, and 500 rows a second from each probe in staggered batches of 250 ms. */
@@ -210,11 +249,12 @@ public class SiteSpeed {
 
     /** Keys, filters, aggregates and windows of the kinds that fifty-drawn.sql has, each filter with a constant of its own. */
     static final class Queries {
+        static final String WIDE = "CREATE VIEW wide AS SELECT *, PREFIX(target, 24, 48) AS prefix FROM measurements;\n";
         static final SplittableRandom RANDOM = new SplittableRandom(SEED);
 
         static String draw(int count) {
             var sql = new StringBuilder();
-            if (IS_WIDE) sql.append("CREATE VIEW wide AS SELECT *, PREFIX(target, 24, 48) AS prefix FROM measurements;\n");
+            if (IS_WIDE) sql.append(WIDE);
             String view = IS_WIDE ? "wide" : "pings";
             for (int q = 0; q < count; q++) {
                 String keys = pick(List.of("prefix", "region, prefix", "PREFIX(prefix, 16, 32)", "rtt_us / 10000", "site", "region", "source", "site, FAMILY(prefix)"),

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** One part of the state of many groups. All are exact, so neither the order nor the grouping of merges matters. */
-abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
+abstract sealed class Accumulator permits Sum, Extreme, Best, Tally, ExactSum {
     /** Blank columns of the kinds that hold its state. */
     abstract Vector[] stateColumns();
 
@@ -59,8 +59,8 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
         fetch(groups, count, states, at);
     }
 
-    /** The {@link Vector#weight} of what it holds beyond a fixed size for each group. */
-    long extraWeight() {
+    /** The {@link Vector#weight} of what it holds for so many groups, beyond a long in each state column. */
+    long extraWeight(int groups) {
         return 0;
     }
 

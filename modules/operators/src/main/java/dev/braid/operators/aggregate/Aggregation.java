@@ -66,13 +66,13 @@ public final class Aggregation {
             return List.of(choice.get(1), ExprAnalysis.isTrue(choice.get(0)));
         }
 
-        Accumulator newAccumulator() {
+        Accumulator newAccumulator(Slots slots) {
             Type type = inputs.getFirst().type();
             return switch (kind) {
-                case COUNT, SUM -> new Sum(kind == Kind.SUM, isMasked());
+                case COUNT, SUM -> new Sum(kind == Kind.SUM, isMasked(), slots);
                 case LEAST, GREATEST ->
                     inputs.size() == 1 && Vector.laneCount(type) == 1
-                            ? new Extreme(type, kind == Kind.GREATEST, isMasked())
+                            ? new Extreme(type, kind == Kind.GREATEST, isMasked(), slots)
                             : new Best(ExprAnalysis.types(inputs), kind == Kind.GREATEST);
                 case VALUES -> new Tally(type);
                 case DOUBLE_SUM, SQUARES -> new ExactSum(type, kind == Kind.SQUARES);
@@ -238,7 +238,7 @@ public final class Aggregation {
         var part = new Part(kind, exprs, inputs.size(), stateColumns.size());
         parts.add(part);
         inputs.addAll(part.computed());
-        Collections.addAll(stateColumns, part.newAccumulator().stateColumns());
+        Collections.addAll(stateColumns, part.newAccumulator(new Slots()).stateColumns());
         return part.stateAt();
     }
 

@@ -4,7 +4,6 @@ import dev.braid.frame.Type;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Vector;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** The least or greatest of values that are one long. Both are kept as a maximum, which needs no branch. */
@@ -16,7 +15,10 @@ final class Extreme extends Accumulator {
     /** Applied to negative values, so that doubles order as longs. */
     private final long negativeFlip;
 
-    private long[] best = {};
+    /** Less the least long, so that a group with no value has zero. */
+    private final Slots best;
+
+    private final int place;
 
     /** The groups that have had a value which is kept as the least long, as a group with no value is. */
     private final BitSet hadLeast = new BitSet();
@@ -24,7 +26,9 @@ final class Extreme extends Accumulator {
     private final Vector candidates = Vector.of(Type.BIGINT);
 
     /** If {@code masked}, each input is followed by a condition, and counts only where that is true. */
-    Extreme(Type type, boolean greatest, boolean masked) {
+    Extreme(Type type, boolean greatest, boolean masked, Slots best) {
+        this.best = best;
+        place = best.claim();
         this.masked = masked;
         fetched = Vector.of(type);
         flip = greatest ? 0 : -1;
@@ -38,14 +42,12 @@ final class Extreme extends Accumulator {
 
     @Override
     void grow(int groups) {
-        int known = best.length;
-        best = Arrays.copyOf(best, groups);
-        Arrays.fill(best, known, groups, Long.MIN_VALUE);
+        best.grow(groups);
     }
 
     @Override
     void clear(int groups) {
-        Arrays.fill(best, 0, groups, Long.MIN_VALUE);
+        best.clear(place, groups);
         hadLeast.clear();
     }
 
@@ -56,9 +58,9 @@ final class Extreme extends Accumulator {
 
     @Override
     void addToFirst(int[] zeros, Chunk rows, int at) {
-        if (best[0] != Long.MIN_VALUE && !hasBetter(rows.column(at), mask(rows, at), rows.size())) return;
+        if (best.words[place] != 0 && !hasBetter(rows.column(at), mask(rows, at), rows.size())) return;
         long[] given = candidates(zeros, rows.column(at), mask(rows, at), rows.size());
-        best[0] = Math.max(best[0], greatest(given, rows.size()));
+        best.words[place] = Math.max(best.words[place] ^ Long.MIN_VALUE, greatest(given, rows.size())) ^ Long.MIN_VALUE;
     }
 
     @Override
@@ -72,11 +74,11 @@ final class Extreme extends Accumulator {
 
     private void add(int[] groups, Vector column, long[] mask, int count) {
         long[] given = candidates(groups, column, mask, count);
-        long[] kept = best;
+        long[] kept = best.words;
+        int step = best.stride, own = place;
         for (int i = 0; i < count; i++) {
-            long before = kept[groups[i]];
-            // Math.max compiles to a branch here, which a new key mispredicts half of the time.
-            kept[groups[i]] = before ^ ((before ^ given[i]) & -Order.less(before, given[i]));
+            int at = groups[i] * step + own;
+            kept[at] = Math.max(kept[at] ^ Long.MIN_VALUE, given[i]) ^ Long.MIN_VALUE;
         }
     }
 
@@ -95,7 +97,7 @@ final class Extreme extends Accumulator {
     private boolean hasBetter(Vector column, long[] mask, int count) {
         long[] values = column.values();
         long[] nulls = column.nulls();
-        long known = best[0];
+        long known = best.words[place] ^ Long.MIN_VALUE;
         long better = 0;
         for (int i = 0; i < count; i++) better |= Order.less(known, ordered(values[i]) ^ flip) & mask[i] & ~nulls[i];
         return better != 0;
@@ -123,19 +125,16 @@ final class Extreme extends Accumulator {
     void fetch(int[] groups, int count, Vector[] states, int at) {
         states[at] = fetched.reset(count);
         long[] values = fetched.values();
-        Vector.gather(best, groups, count, values);
-        if (contains(values, Long.MIN_VALUE, count)) markNulls(groups, count);
-        for (int i = 0; i < count; i++) values[i] = ordered(values[i] ^ flip);
+        best.gather(place, groups, count, values);
+        if (contains(values, 0, count)) markNulls(groups, count);
+        for (int i = 0; i < count; i++) values[i] = ordered(values[i] ^ Long.MIN_VALUE ^ flip);
         fetched.zeroNulls(count);
     }
 
     private void markNulls(int[] groups, int count) {
         long[] values = fetched.values();
         long[] nulls = fetched.writableNulls();
-        for (int i = 0; i < count; i++) {
-            long above = values[i] ^ Long.MIN_VALUE;
-            nulls[i] = ~(above | -above) >>> 63;
-        }
+        for (int i = 0; i < count; i++) nulls[i] = ~(values[i] | -values[i]) >>> 63;
         if (!hadLeast.isEmpty()) for (int i = 0; i < count; i++) if (hadLeast.get(groups[i])) nulls[i] = 0;
     }
 

@@ -7,6 +7,8 @@ import java.util.function.IntConsumer;
 
 /** An aggregation's state for groups that are numbered from 0. Chunks hold its columns from column {@code at} on. */
 public final class States {
+    private static final int LONGS_IN_CACHE_LINE = 8;
+
     private final Aggregation.Part[] parts;
     private final Accumulator[] accumulators;
     private final int width;
@@ -14,9 +16,22 @@ public final class States {
     private int capacity;
 
     public States(Aggregation aggregation) {
+        this(aggregation, 1);
+    }
+
+    /** With a group's sums and extremes in one cache line, for rows that come in no order. It can't {@link #forget}. */
+    public static States sideBySide(Aggregation aggregation) {
+        return new States(aggregation, LONGS_IN_CACHE_LINE);
+    }
+
+    private States(Aggregation aggregation, int together) {
         parts = aggregation.parts().toArray(new Aggregation.Part[0]);
         accumulators = new Accumulator[parts.length];
-        for (int i = 0; i < parts.length; i++) accumulators[i] = parts[i].newAccumulator();
+        var slots = new Slots();
+        for (int i = 0; i < parts.length; i++) {
+            if (slots.stride == together) slots = new Slots();
+            accumulators[i] = parts[i].newAccumulator(slots);
+        }
         width = aggregation.blankStateColumns().length;
     }
 
@@ -100,15 +115,15 @@ public final class States {
     /** The weight of the longest of its lists of rows' values. */
     public long largestListWeight() {
         long most = 0;
-        for (int i = 0; i < parts.length; i++)
-            if (parts[i].kind() == Aggregation.Kind.VALUES) most = Math.max(most, accumulators[i].extraWeight());
+        for (Accumulator accumulator : accumulators)
+            if (accumulator instanceof Tally tally) most = Math.max(most, tally.extraWeight(groups));
         return most;
     }
 
     /** See {@link Vector#weight}. */
     public long weight() {
         long bytes = (long) Long.BYTES * width * groups;
-        for (Accumulator accumulator : accumulators) bytes += accumulator.extraWeight();
+        for (Accumulator accumulator : accumulators) bytes += accumulator.extraWeight(groups);
         return bytes;
     }
 

@@ -17,13 +17,16 @@ final class Sum extends Accumulator {
     private final Vector passing = Vector.of(Type.BIGINT);
     private final Vector fetchedLows = Vector.of(Type.BIGINT);
     private final Vector fetchedCarries = Vector.of(Type.BIGINT);
-    private long[] lows = {};
+    private final Slots lows;
+    private final int place;
 
     /** Empty until the first overflow. */
     private long[] carries = {};
 
     /** If {@code masked}, each input is followed by a condition, and counts only where that is true. */
-    Sum(boolean wide, boolean masked) {
+    Sum(boolean wide, boolean masked, Slots lows) {
+        this.lows = lows;
+        place = lows.claim();
         this.wide = wide;
         this.masked = masked;
     }
@@ -35,13 +38,13 @@ final class Sum extends Accumulator {
 
     @Override
     void grow(int groups) {
-        lows = Arrays.copyOf(lows, groups);
+        lows.grow(groups);
         if (carries.length > 0) carries = Arrays.copyOf(carries, groups);
     }
 
     @Override
     void clear(int groups) {
-        Arrays.fill(lows, 0, groups, 0);
+        lows.clear(place, groups);
         if (carries.length > 0) carries = new long[0];
     }
 
@@ -58,7 +61,7 @@ final class Sum extends Accumulator {
         long[] mask = masked ? rows.column(at + 1).values() : Vector.ONES;
         long wrapped = total(values, mask, rows.size());
         if (!wide) {
-            lows[0] += wrapped;
+            lows.words[place] += wrapped;
             return;
         }
         // The sum of the upper halves can't overflow, and tells how often the whole has wrapped.
@@ -100,7 +103,7 @@ final class Sum extends Accumulator {
 
     @Override
     void prefetch(Prefetch prefetch, int groups) {
-        prefetch.read(lows, groups);
+        prefetch.read(lows.words, groups * lows.stride);
     }
 
     @Override
@@ -121,7 +124,7 @@ final class Sum extends Accumulator {
     @Override
     void fetch(int[] groups, int count, Vector[] states, int at) {
         states[at] = fetchedLows.reset(count);
-        Vector.gather(lows, groups, count, fetchedLows.values());
+        lows.gather(place, groups, count, fetchedLows.values());
         if (!wide) return;
         states[at + 1] = carries.length == 0 ? NO_CARRIES : fetchedCarries.reset(count);
         if (carries.length > 0) Vector.gather(carries, groups, count, fetchedCarries.values());
@@ -129,24 +132,25 @@ final class Sum extends Accumulator {
 
     @Override
     void fetchRange(int from, int count, Vector[] states, int at) {
-        if (carries.length > 0) {
+        if (carries.length > 0 || lows.stride > 1) {
             super.fetchRange(from, count, states, at);
             return;
         }
         states[at] = fetchedLows.reset(count);
-        System.arraycopy(lows, from, fetchedLows.values(), 0, count);
+        System.arraycopy(lows.words, from, fetchedLows.values(), 0, count);
         if (wide) states[at + 1] = NO_CARRIES;
     }
 
     /** Counts of rare things, such as nulls, are mostly zero, and skipping those spares a cache miss each. */
     private void count(int[] groups, long[] values, int count, long sign) {
-        long[] sums = lows;
-        if (values == Vector.ONES) for (int i = 0; i < count; i++) sums[groups[i]] += sign;
+        long[] sums = lows.words;
+        int step = lows.stride, own = place;
+        if (values == Vector.ONES) for (int i = 0; i < count; i++) sums[groups[i] * step + own] += sign;
         else if (nonZero(values, count) * SPARSE > count)
-            for (int i = 0; i < count; i++) sums[groups[i]] += sign * values[i];
+            for (int i = 0; i < count; i++) sums[groups[i] * step + own] += sign * values[i];
         else
             for (int i = nextNonZero(values, 0, count); i < count; i = nextNonZero(values, i + 1, count))
-                sums[groups[i]] += sign * values[i];
+                sums[groups[i] * step + own] += sign * values[i];
     }
 
     private static int nextNonZero(long[] values, int from, int count) {
@@ -162,21 +166,23 @@ final class Sum extends Accumulator {
     }
 
     private void addLows(int[] groups, long[] values, int count) {
-        long[] sums = lows;
+        long[] sums = lows.words;
+        int step = lows.stride, own = place;
         for (int i = 0; i < count; i++) {
-            long before = sums[groups[i]];
+            long before = sums[groups[i] * step + own];
             long after = before + values[i];
-            sums[groups[i]] = after;
+            sums[groups[i] * step + own] = after;
             if (((before ^ after) & (values[i] ^ after)) < 0) carry(groups[i], before < 0 ? -1 : 1);
         }
     }
 
     private void subtractLows(int[] groups, long[] values, int count) {
-        long[] sums = lows;
+        long[] sums = lows.words;
+        int step = lows.stride, own = place;
         for (int i = 0; i < count; i++) {
-            long before = sums[groups[i]];
+            long before = sums[groups[i] * step + own];
             long after = before - values[i];
-            sums[groups[i]] = after;
+            sums[groups[i] * step + own] = after;
             if (((before ^ values[i]) & (before ^ after)) < 0) carry(groups[i], before < 0 ? -1 : 1);
         }
     }
@@ -186,7 +192,7 @@ final class Sum extends Accumulator {
     }
 
     private void carry(int group, long amount) {
-        if (carries.length == 0) carries = new long[lows.length];
+        if (carries.length == 0) carries = new long[lows.words.length / lows.stride];
         carries[group] += amount;
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A weight for each value in each group. Counting values gives exact distinct counts and percentiles. */
-sealed class Tally extends Accumulator permits ExactSum {
+final class Tally extends Accumulator {
     private static final List<SortKey> BY_VALUE = List.of(new SortKey(0, false, false));
 
     private final KeyTable entries;
@@ -48,12 +48,12 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     @Override
-    final Vector[] stateColumns() {
+    Vector[] stateColumns() {
         return new Vector[] {fetched.blank()};
     }
 
     @Override
-    final void grow(int groups) {
+    void grow(int groups) {
         capacity = groups;
         if (few != null) few.grow(groups);
         else {
@@ -63,7 +63,7 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     @Override
-    final void clear(int groups) {
+    void clear(int groups) {
         if (few != null) few.clear(groups);
         else {
             Arrays.fill(firsts, 0, groups, 0);
@@ -93,13 +93,13 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     @Override
-    final void merge(int[] groups, Chunk states, int at) {
+    void merge(int[] groups, Chunk states, int at) {
         mergeLists(groups, states.column(at), states.size(), 1);
     }
 
     /** Entries whose weights have cancelled out come along, since they count against the limit on a table's size. */
     @Override
-    final void absorb(Accumulator same, int[] groups, IntConsumer progress) {
+    void absorb(Accumulator same, int[] groups, IntConsumer progress) {
         ((Tally) same).sendAll((theirs, value, weight, count) -> {
             long[] owner = owners.reset(count).values(), their = theirs.values();
             for (int i = 0; i < count; i++) owner[i] = groups[(int) their[i]];
@@ -118,17 +118,17 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     @Override
-    final boolean invertible() {
+    boolean invertible() {
         return true;
     }
 
     @Override
-    final void subtract(int[] groups, Chunk states, int at) {
+    void subtract(int[] groups, Chunk states, int at) {
         mergeLists(groups, states.column(at), states.size(), -1);
     }
 
     @Override
-    final void fetch(int[] groups, int count, Vector[] states, int at) {
+    void fetch(int[] groups, int count, Vector[] states, int at) {
         states[at] = fetched;
         long[] starts = fetched.reset(count).lane(Vector.START);
         long[] ends = fetched.lane(Vector.END);
@@ -164,12 +164,12 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     @Override
-    final long extraWeight() {
+    long extraWeight(int groups) {
         return few != null ? few.weight() : entries.weight() + (long) Long.BYTES * entries.size();
     }
 
     @Override
-    final long extraBytes() {
+    long extraBytes() {
         if (few != null) return few.bytes();
         long held = entries.bytes() + (long) Long.BYTES * weights.length + (long) Integer.BYTES * nexts.length;
         // A fetch lists a chunk of groups' entries, and copies them twice to sort them. With few groups that is all of
@@ -177,12 +177,12 @@ sealed class Tally extends Accumulator permits ExactSum {
         return held + 2 * held * Chunk.ROWS / Math.max(Chunk.ROWS, firsts.length);
     }
 
-    final int liveEntries() {
+    int liveEntries() {
         return few != null ? few.liveEntries() : live;
     }
 
     /** Adds to the weight of each value in its owner's group. */
-    final void weigh(Vector groups, Vector given, long[] amounts, int count, int sign) {
+    void weigh(Vector groups, Vector given, long[] amounts, int count, int sign) {
         if (few instanceof FewValues full) {
             if (full.add(groups.values(), given, amounts, count, sign)) return;
             few = null;

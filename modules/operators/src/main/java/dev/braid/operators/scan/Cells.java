@@ -18,8 +18,7 @@ import java.util.Map;
  * worked out only for the first row with each combination of {@link Ranges}, so their number costs a row nothing.
  */
 final class Cells {
-    static final int BITS = 12;
-    static final int MOST = 1 << BITS;
+    static final int MOST_COMBINATIONS = 4096;
 
     /** The cell of the rows that meet no condition. */
     private static final int NONE = 0;
@@ -60,6 +59,11 @@ final class Cells {
         ExprAnalysis.markColumns(tests, read);
         selector = new Selector(read);
         number(new BitSet());
+    }
+
+    /** How many bits a cell's number can have. */
+    int bits() {
+        return Math.min(holds.length, Integer.SIZE - Integer.numberOfLeadingZeros(byCombination.length));
     }
 
     byte[] holds(int condition) {

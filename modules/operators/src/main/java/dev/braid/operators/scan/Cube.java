@@ -44,6 +44,7 @@ final class Cube {
     /** Each entry's group and cell, unless it is direct. */
     private final @Nullable WordTable entries;
 
+    private final int cellBits;
     private final int test;
 
     /** The computed columns that it reads, and for each of its inputs which of those that is. */
@@ -56,10 +57,11 @@ final class Cube {
     /** @param columnOf says where an expression is in the chunks of computed columns */
     Cube(Layout.CubePlan plan, ToIntFunction<Expr> columnOf, Map<Expr, Ranges> ranges, RunContext context) {
         var aggregation = Aggregation.of(plan.measures);
-        states = new States(aggregation);
+        states = States.sideBySide(aggregation);
         sorted = aggregation.blankStateColumns();
         List<Expr> tests = plan.conditions.stream().map(Demand::expr).toList();
         cells = tests.size() > 1 ? new Cells(tests, plan.cuts, ranges, context) : null;
+        cellBits = cells == null ? 0 : cells.bits();
         test = cells == null ? columnOf.applyAsInt(ExprAnalysis.isTrue(tests.getFirst())) : -1;
         entries = plan.isDirect ? null : new WordTable(new long[1][0], 0);
         List<Expr> distinct = aggregation.inputs().stream().distinct().toList();
@@ -92,7 +94,7 @@ final class Cube {
         }
         if (entries != null) {
             long[] words = scratch.words[0];
-            for (int i = 0; i < count; i++) words[i] = (long) ids[i] << Cells.BITS;
+            for (int i = 0; i < count; i++) words[i] = (long) ids[i] << cellBits;
             if (cell != null) for (int i = 0; i < count; i++) words[i] |= cell[i];
             ids = scratch.ids;
             entries.insert(scratch.words, count, ids);
@@ -112,7 +114,7 @@ final class Cube {
                 int count = Math.min(Chunk.ROWS, own.length - from);
                 for (int i = 0; i < count; i++)
                     scratch.words[0][i] =
-                            (long) groups[group(theirs[from + i])] << Cells.BITS | same[cell(theirs[from + i])];
+                            (long) groups[group(theirs[from + i])] << cellBits | same[cell(theirs[from + i])];
                 entries.insert(scratch.words, count, scratch.ids);
                 System.arraycopy(scratch.ids, 0, own, from, count);
             }
@@ -203,12 +205,12 @@ final class Cube {
         return order;
     }
 
-    private static int group(long word) {
-        return (int) (word >>> Cells.BITS);
+    private int group(long word) {
+        return (int) (word >>> cellBits);
     }
 
-    private static int cell(long word) {
-        return (int) word & (Cells.MOST - 1);
+    private int cell(long word) {
+        return (int) word & ((1 << cellBits) - 1);
     }
 
     private static int[] gather(int[] source, int[] rows, int count, int[] target) {

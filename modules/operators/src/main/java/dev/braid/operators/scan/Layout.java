@@ -102,7 +102,8 @@ final class Layout {
             measures.forEach((condition, its) -> {
                 Cuts cuts = Cuts.of(Demand.expr(condition));
                 int cube = first;
-                while (cube < cubes.size() && cubes.get(cube).cuts.combinationsWith(cuts) >= Cells.MOST) cube++;
+                while (cube < cubes.size() && cubes.get(cube).cuts.combinationsWith(cuts) > Cells.MOST_COMBINATIONS)
+                    cube++;
                 if (cube == cubes.size()) newCube();
                 cubes.get(cube).cuts.addAll(cuts);
                 add(cube, condition, its);

@@ -2,7 +2,10 @@ package dev.braid.operators.vector;
 
 import java.util.Arrays;
 
-/** Numbers keys of a fixed count of words in the order of their first appearance. Open addressing, at most half full. */
+/**
+ * Numbers keys of a fixed count of words in the order of their first appearance. Open addressing, at most half full. While
+ * the keys are small numbers, each is its own slot.
+ */
 public final class WordTable {
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
     private static final int SPARSE_SLOTS = 1 << 16;
@@ -17,14 +20,17 @@ public final class WordTable {
 
     private int[] hashes = {};
     private int[] missed = {};
+
+    /** 0 while keys are their own slots. */
     private int slotBits;
+
     private int size;
 
     /** Takes over the first {@code size} of these keys, which are distinct. */
     public WordTable(long[][] keys, int size) {
         this.keys = keys;
         this.size = size;
-        reserve(1);
+        reserve(keys, size, 1);
     }
 
     public int size() {
@@ -45,20 +51,41 @@ public final class WordTable {
     }
 
     public void clear() {
-        if (size > 0) Arrays.fill(slots, 0);
+        if (slotBits == 0) for (int id = 0; id < size; id++) slots[(int) keys[0][id]] = 0;
+        else if (size > 0) Arrays.fill(slots, 0);
         size = 0;
     }
 
     public void insert(long[][] words, int count, int[] ids) {
-        reserve(count);
-        if (keys.length == 1) insertNarrow(words[0], count, ids);
+        reserve(words, count, count);
+        if (slotBits == 0) insertSmall(words[0], count, ids);
+        else if (keys.length == 1) insertNarrow(words[0], count, ids);
         else insertWide(words, count, ids);
     }
 
     /** Gives -1 for a key that is absent. */
     void find(long[][] words, int count, int[] ids) {
-        if (keys.length == 1) findNarrow(words, count, ids);
+        if (slotBits == 0) findSmall(words[0], count, ids);
+        else if (keys.length == 1) findNarrow(words, count, ids);
         else for (int i = 0; i < count; i++) ids[i] = idIn(slotOf(words, i, hash(words, i)));
+    }
+
+    private void insertSmall(long[] words, int count, int[] ids) {
+        int[] table = slots;
+        for (int i = 0; i < count; i++) {
+            int slot = (int) words[i] & (table.length - 1);
+            int entry = table[slot];
+            if (entry == 0) {
+                keys[0][size++] = slot;
+                table[slot] = entry = size;
+            }
+            ids[i] = entry - 1;
+        }
+    }
+
+    private void findSmall(long[] words, int count, int[] ids) {
+        for (int i = 0; i < count; i++)
+            ids[i] = Long.compareUnsigned(words[i], slots.length) < 0 ? slots[(int) words[i]] - 1 : -1;
     }
 
     private void insertNarrow(long[] words, int count, int[] ids) {
@@ -105,7 +132,8 @@ public final class WordTable {
         hash(words, count, hashes);
         look(slots, hashes, slotBits, count, ids);
         checkTags(hashes, slotBits, count, ids);
-        return listMisses(keys[0], words, ids, count, missed);
+        markMisses(keys[0], words, ids, count, missed);
+        return list(missed, count);
     }
 
     private static void hash(long[] words, int count, int[] hashes) {
@@ -125,13 +153,21 @@ public final class WordTable {
         }
     }
 
-    private static int listMisses(long[] known, long[] words, int[] ids, int count, int[] list) {
-        int misses = 0;
+    private static void markMisses(long[] known, long[] words, int[] ids, int count, int[] marks) {
         for (int i = 0; i < count; i++) {
             int empty = ids[i] >> 31;
             long difference = (known[ids[i] & ~empty] ^ words[i]) | empty;
-            list[misses] = i;
-            misses += (int) ((difference | -difference) >>> 63);
+            marks[i] = (int) ((difference | -difference) >>> 63);
+        }
+    }
+
+    /** In one loop with the marking, each store's place would wait for a read from the table. */
+    private static int list(int[] marks, int count) {
+        int misses = 0;
+        for (int i = 0; i < count; i++) {
+            int mark = marks[i];
+            marks[misses] = i;
+            misses += mark;
         }
         return misses;
     }
@@ -172,12 +208,14 @@ public final class WordTable {
         return true;
     }
 
-    private void reserve(int more) {
+    /** Makes room for so many more keys, which may be any of some words. */
+    private void reserve(long[][] words, int count, int more) {
         int most = size + more;
         if (most > keys[0].length)
             for (int w = 0; w < keys.length; w++) keys[w] = Arrays.copyOf(keys[w], most + most / 2);
+        if (slotBits == 0 && keys.length == 1 && reserveSmall(words[0], count)) return;
         // While the slots fit the cache, a collision costs more than the room that avoids it.
-        if (most * (slots.length < SPARSE_SLOTS ? 4L : 2L) <= slots.length) return;
+        if (slotBits > 0 && most * (slots.length < SPARSE_SLOTS ? 4L : 2L) <= slots.length) return;
         int roomy = Math.min(SPARSE_SLOTS, 8 * Integer.highestOneBit(Math.min(most, SPARSE_SLOTS)));
         slots = new int[Math.max(roomy, 4 * Integer.highestOneBit(most))];
         slotBits = Integer.numberOfTrailingZeros(slots.length);
@@ -187,6 +225,16 @@ public final class WordTable {
             while (slots[slot] != 0) slot = (slot + 1) & (slots.length - 1);
             slots[slot] = hash << slotBits | (id + 1);
         }
+    }
+
+    private boolean reserveSmall(long[] words, int count) {
+        long bits = 1;
+        for (int i = 0; i < count; i++) bits |= words[i];
+        if (Long.compareUnsigned(bits, SPARSE_SLOTS) >= 0) return false;
+        if (bits < slots.length) return true;
+        slots = new int[2 * Integer.highestOneBit((int) bits)];
+        for (int id = 0; id < size; id++) slots[(int) keys[0][id]] = id + 1;
+        return true;
     }
 
     private static long mix(long word) {
