@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import dev.braid.operators.plan.KeyRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +65,14 @@ public interface StageRunner {
 
     /** Gives the window's frame, once every input that it needs is in. */
     byte[] finish();
+
+    /** From now on it writes these key ranges, in place of the whole frame. It ignores this once an input is complete, until the next window. */
+    default void divide(List<KeyRange> ranges) {}
+
+    /** As {@link #finish()}: what {@link CompiledQuery#slice} would make of the frame, for each range that it writes. */
+    default Map<KeyRange, byte[]> finishParts() {
+        return Map.of(KeyRange.ALL, finish());
+    }
 
     /** Whether it can {@link #rewind}. Tables and sequences can't, since they change as their rows come. */
     default boolean canRewind() {

@@ -45,7 +45,7 @@ class DamagedBytesTest {
         for (int window = 0; window < 5; window++) runner.advance();
     }
 
-    private static int refusals(Runnable work) {
+    static int refusals(Runnable work) {
         try {
             work.run();
             return 0;
@@ -54,7 +54,7 @@ class DamagedBytesTest {
         }
     }
 
-    private static byte[] mutate(byte[] bytes, SplittableRandom random) {
+    static byte[] mutate(byte[] bytes, SplittableRandom random) {
         byte[] damaged = Arrays.copyOf(bytes, random.nextInt(8) > 0 ? bytes.length : random.nextInt(bytes.length + 20));
         for (int n = random.nextInt(1, 4); n > 0 && damaged.length > 0; n--) {
             int at = random.nextInt(damaged.length);

@@ -14,10 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/**
- * Replicas of different releases must make the same bytes. If this fails, the change needs a new {@link
- * Program#ENCODING_VERSION}, and the old one must go on running.
- */
+/** Frames like these are stored. If this fails, the change needs a conversion of the data that earlier releases wrote. */
 class EncodingTest {
     @Test
     void framesAndSlicesKeepTheirBytes() {

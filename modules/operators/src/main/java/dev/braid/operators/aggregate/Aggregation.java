@@ -124,6 +124,11 @@ public final class Aggregation {
         return inputs;
     }
 
+    /** How many state columns it has. */
+    public int width() {
+        return stateColumns.size();
+    }
+
     public Vector[] blankStateColumns() {
         var columns = new Vector[stateColumns.size()];
         for (int c = 0; c < columns.length; c++)
@@ -202,7 +207,7 @@ public final class Aggregation {
         Expr filter = call.filter() == null ? TRUE : call.filter();
         if (call.args().isEmpty()) return new Recipe(call, part(Kind.COUNT, filter), -1, -1, -1);
         Expr first = call.args().getFirst();
-        Expr value = onlyIf(filter, first);
+        Expr value = valueOf(call);
         return switch (call.kind()) {
             case MIN -> direct(call, part(Kind.LEAST, value));
             case MAX -> direct(call, part(Kind.GREATEST, value));
@@ -225,6 +230,11 @@ public final class Aggregation {
         int sum = part(value.type().kind() == Type.Kind.DOUBLE ? Kind.DOUBLE_SUM : Kind.SUM, value);
         boolean spread = call.kind() != AggregateCall.Kind.SUM && call.kind() != AggregateCall.Kind.AVG;
         return new Recipe(call, rows, nulls, sum, spread ? part(Kind.SQUARES, value) : -1);
+    }
+
+    /** What a call with an argument aggregates. */
+    static Expr valueOf(AggregateCall call) {
+        return onlyIf(call.filter() == null ? TRUE : call.filter(), call.args().getFirst());
     }
 
     private static Recipe direct(AggregateCall call, int column) {

@@ -1,14 +1,21 @@
 package dev.braid.operators.codec;
 
+import dev.braid.frame.Type;
+import dev.braid.operators.aggregate.Aggregation;
+import dev.braid.operators.aggregate.Forecast;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Dictionary;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
+import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows: a version, a coding, then blocks, each a row count and its columns. The same chunks give the same bytes,
@@ -19,27 +26,63 @@ public final class FrameWriter implements Sink {
 
     private final Coding coding;
     private final LaneCoder coder;
+    private final @Nullable Aggregation aggregation;
     private final long[] scratch = new long[Chunk.ROWS];
+    private final Vector unforeseenWeights = Vector.of(Type.BIGINT);
+    private @Nullable Residuals residuals;
     private WireWriter out;
 
     public FrameWriter(Coding coding) {
+        this(coding, null);
+    }
+
+    /** @param aggregation that of the rows' states, which only {@link Coding#GROUPS} needs */
+    public FrameWriter(Coding coding, @Nullable Aggregation aggregation) {
         this.coding = coding;
+        if (coding == Coding.GROUPS && aggregation == null)
+            throw new MalformedException("only groups have this coding");
+        this.aggregation = coding == Coding.GROUPS ? aggregation : null;
         coder = coding.newCoder();
         out = start(0);
     }
 
     @Override
     public void push(Chunk chunk) {
-        coder.startBlock();
-        writeBlock(chunk);
+        if (aggregation == null) {
+            writeBlock(chunk);
+            return;
+        }
+        int keys = chunk.width() - aggregation.width();
+        writeBlock(chunk.range(0, keys));
+        // With the length of the states, a reader can pass over them.
+        int start = out.i32(0).size();
+        writeStates(chunk.range(keys, chunk.width()), aggregation);
+        ByteBuffer.wrap(out.array()).order(ByteOrder.LITTLE_ENDIAN).putInt(start - Integer.BYTES, out.size() - start);
     }
 
     private void writeBlock(Chunk chunk) {
         out.varint(chunk.size());
-        for (Vector column : chunk.columns()) {
-            if (column.isTally()) writeTally(column, chunk.size());
-            else writePlain(column, chunk.size());
+        for (Vector column : chunk.columns()) write(column, chunk.size(), null);
+    }
+
+    private void writeStates(Chunk states, Aggregation of) {
+        int count = states.size();
+        if (count < Residuals.LEAST_ROWS) {
+            for (Vector column : states.columns()) write(column, count, null);
+            return;
         }
+        if (residuals == null) residuals = new Residuals(new Forecast(of), coder);
+        boolean isForetold = residuals.begin(states);
+        for (int c : residuals.forecast.order())
+            if (isForetold && residuals.forecast.dependsOnRows(c)) {
+                writeNulls(states.column(c), count);
+                residuals.write(c, states, out);
+            } else write(states.column(c), count, residuals.rows());
+    }
+
+    private void write(Vector column, int count, long @Nullable [] rows) {
+        if (column.isTally()) writeTally(column, count, rows);
+        else writePlain(column, count);
     }
 
     /** The rows so far. What follows goes into a new frame. */
@@ -64,10 +107,6 @@ public final class FrameWriter implements Sink {
         return out.raw(frame, HEADER_BYTES, frame.length - HEADER_BYTES).toBytes();
     }
 
-    public boolean isEmpty() {
-        return out.size() == HEADER_BYTES;
-    }
-
     public long bytes() {
         return out.array().length;
     }
@@ -81,9 +120,7 @@ public final class FrameWriter implements Sink {
     }
 
     private void writePlain(Vector column, int count) {
-        boolean anyNull = hasAnyNull(column, count);
-        out.bool(anyNull);
-        if (anyNull) coder.write(column.nulls(), count, out);
+        writeNulls(column, count);
         for (int lane = 0; lane < column.laneCount(); lane++) coder.write(column.lane(lane), count, out);
         if (!column.isText()) return;
         var dictionary = new Dictionary();
@@ -93,19 +130,19 @@ public final class FrameWriter implements Sink {
         if (dictionary.size() > 1) coder.write(numbers, count, out);
     }
 
-    private static boolean hasAnyNull(Vector column, int count) {
-        if (!column.hasNulls()) return false;
+    private void writeNulls(Vector column, int count) {
         long[] nulls = column.nulls();
-        long any = 0;
-        for (int i = 0; i < count; i++) any |= nulls[i];
-        return any != 0;
+        boolean anyNull = (nulls[0] | Vector.varyingBits(nulls, count)) != 0;
+        out.bool(anyNull);
+        if (anyNull) coder.write(nulls, count, out);
     }
 
-    /** Each row's number of entries, then all the entries in full blocks. */
-    private void writeTally(Vector column, int count) {
+    /** Each row's number of entries, then all the entries in full blocks. If there are as many as groups, each likely weighs its group's rows. */
+    private void writeTally(Vector column, int count, long @Nullable [] groupRows) {
         long[] starts = column.lane(Vector.START);
         long[] ends = column.lane(Vector.END);
         for (int i = 0; i < count; i++) scratch[i] = ends[i] - starts[i];
+        long[] expected = column.entryCount(count) == count ? groupRows : null;
         coder.write(scratch, count, out);
         Chunk entries = column.entries();
         boolean isOneBlock = entries.size() <= Chunk.ROWS
@@ -113,7 +150,7 @@ public final class FrameWriter implements Sink {
                 && ends[count - 1] == entries.size()
                 && Arrays.equals(starts, 1, count, ends, 0, count - 1);
         if (isOneBlock) {
-            if (entries.size() > 0) writeBlock(entries);
+            if (entries.size() > 0) writeEntries(entries, expected);
             return;
         }
         var selector = new Selector();
@@ -123,9 +160,20 @@ public final class FrameWriter implements Sink {
             for (int entry = (int) starts[i]; entry < ends[i]; entry++) {
                 rows[held++] = entry;
                 if (held < Chunk.ROWS) continue;
-                writeBlock(selector.select(entries, rows, held));
+                writeEntries(selector.select(entries, rows, held), expected);
                 held = 0;
             }
-        if (held > 0) writeBlock(selector.select(entries, rows, held));
+        if (held > 0) writeEntries(selector.select(entries, rows, held), expected);
+    }
+
+    private void writeEntries(Chunk entries, long @Nullable [] expected) {
+        if (expected == null) {
+            writeBlock(entries);
+            return;
+        }
+        long[] weights = entries.column(1).values();
+        long[] differences = unforeseenWeights.reset(entries.size()).values();
+        for (int i = 0; i < entries.size(); i++) differences[i] = weights[i] - expected[i];
+        writeBlock(entries.range(0, 1).with(unforeseenWeights));
     }
 }

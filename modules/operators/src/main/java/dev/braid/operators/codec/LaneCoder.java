@@ -5,9 +5,6 @@ import dev.braid.wire.WireWriter;
 
 /** Writes and reads from 1 to a chunk's worth of longs. One thread at a time. */
 interface LaneCoder {
-    /** Comes before the lanes of each block. */
-    default void startBlock() {}
-
     void write(long[] values, int count, WireWriter out);
 
     void read(WireReader in, int count, long[] values);

@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class QuickLanes implements LaneCoder {
     @Override
     public void write(long[] values, int count, WireWriter out) {
-        long varying = values == Vector.ZEROS ? 0 : varying(values, count);
+        long varying = Vector.varyingBits(values, count);
         int width = (71 - Long.numberOfLeadingZeros(varying)) / 8;
         long least = width == Long.BYTES ? 0 : values[0] & (-1L << (8 * width));
         out.signedVarint(least).u8(width);
@@ -22,13 +22,5 @@ final class QuickLanes implements LaneCoder {
         int width = in.bounded(Long.BYTES);
         if (width == 0) Arrays.fill(values, 0, count, least);
         else in.packed(values, 0, count, least, width);
-    }
-
-    /** The bits that are not the same in all values. Unlike their least and greatest, this takes vector instructions. */
-    private static long varying(long[] values, int count) {
-        long first = values[0];
-        long varying = 0;
-        for (int i = 0; i < count; i++) varying |= values[i] ^ first;
-        return varying;
     }
 }

@@ -3,8 +3,8 @@ package dev.braid.operators.history;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.node.FrameParts;
 import dev.braid.operators.node.Shape;
-import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SliceKey;
@@ -61,7 +61,7 @@ public final class PanesCompactor implements Compactor {
         List<TreeMap<Long, byte[]>> divided =
                 Stream.generate(TreeMap<Long, byte[]>::new).limit(parts).toList();
         PaneSet.decode(whole).forEach((pane, frame) -> {
-            List<byte[]> slices = Slicer.slice(shape, key, frame, ranges, Coding.DENSE);
+            List<byte[]> slices = FrameParts.of(shape, key, frame, ranges, Coding.DENSE);
             for (int part = 0; part < parts; part++) divided.get(part).put(pane, slices.get(part));
         });
         return divided.stream().map(PaneSet::encode).toList();

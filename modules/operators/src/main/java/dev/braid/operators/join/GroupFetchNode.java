@@ -1,37 +1,94 @@
 package dev.braid.operators.join;
 
-import dev.braid.operators.node.GroupNode;
+import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.OperatorNode;
+import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
+import dev.braid.operators.vector.Selector;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A semi-join of groups on all their keys. It looks the right side's keys up, so the other groups are never read. */
-public final class GroupFetchNode extends OperatorNode {
-    private final GroupNode groups;
+/** A semi-join of groups on all their keys, before they are merged. They stay encoded, and only blocks with a wanted key are read. */
+public final class GroupFetchNode extends OperatorNode implements InputNode.FrameSink {
     private final IndexNode wanted;
     private final int keepsAllUpTo;
+    private final FrameReader.Cursor cursor;
+    private final FrameWriter pushed = new FrameWriter(Coding.QUICK);
+    private final List<byte[]> frames = new ArrayList<>();
+    private final Selector selector = new Selector();
+    private final int[] ids = new int[Chunk.ROWS];
+
+    /** The window's keys, until they are too many to keep all. */
+    private final KeyTable counted;
+
+    private int found;
 
     /** @param keepsAllUpTo as in {@link dev.braid.operators.plan.Operator.Join} */
-    public GroupFetchNode(GroupNode groups, IndexNode wanted, int keepsAllUpTo) {
-        this.groups = groups;
+    public GroupFetchNode(Shape shape, IndexNode wanted, int keepsAllUpTo) {
         this.wanted = wanted;
         this.keepsAllUpTo = keepsAllUpTo;
-        sources = new OperatorNode[] {groups, wanted};
+        cursor = shape.newReader().newCursor();
+        counted = new KeyTable(shape.types());
+    }
+
+    @Override
+    public void push(Chunk chunk) {
+        pushed.push(chunk);
+        accept(pushed.take());
+    }
+
+    @Override
+    public void accept(byte[] frame) {
+        frames.add(frame);
+        for (cursor.open(frame); keepsAll() && cursor.hasNext(); )
+            cursor.next(keys -> {
+                counted.insert(keys, ids);
+                return false;
+            });
     }
 
     @Override
     public boolean needsOptionalSources() {
-        return keepsAllUpTo > 0 && groups.size() > keepsAllUpTo;
+        return keepsAllUpTo > 0 && !keepsAll();
     }
 
     @Override
     public void finish() {
-        if (keepsAllUpTo > 0 && !needsOptionalSources()) {
-            groups.sendAgain(this::emit);
-            return;
-        }
-        KeyTable keys = wanted.keys();
-        for (int from = 0; from < keys.size(); from += Chunk.ROWS)
-            emit(groups.find(keys.fetchRange(from, Math.min(Chunk.ROWS, keys.size() - from))));
+        for (byte[] frame : frames)
+            for (cursor.open(frame); cursor.hasNext(); )
+                if (keepsAll()) emit(cursor.next());
+                else {
+                    Chunk block = cursor.next(this::listWanted);
+                    if (block.size() > 0) emit(selector.select(block, ids, found));
+                }
+    }
+
+    @Override
+    public void advance() {
+        frames.clear();
+        counted.clear();
+    }
+
+    @Override
+    public long workingBytes() {
+        long bytes = counted.bytes();
+        for (byte[] frame : frames) bytes += frame.length;
+        return bytes;
+    }
+
+    private boolean keepsAll() {
+        return keepsAllUpTo > 0 && counted.size() <= keepsAllUpTo;
+    }
+
+    private boolean listWanted(Chunk keys) {
+        wanted.keys().find(keys, ids);
+        int count = 0;
+        for (int i = 0; i < keys.size(); i++) if (ids[i] >= 0) ids[count++] = i;
+        found = count;
+        return count > 0;
     }
 }

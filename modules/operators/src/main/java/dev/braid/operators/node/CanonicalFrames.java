@@ -43,7 +43,7 @@ public final class CanonicalFrames {
     private static byte[] canonical(Shape shape, Coding coding, Consumer<Sink> source) {
         OperatorNode sorter =
                 shape.aggregation() != null ? GroupNode.merging(shape).sorted() : TopNode.sorting(shape, List.of());
-        var writer = new FrameWriter(coding);
+        FrameWriter writer = shape.newWriter(coding);
         sorter.feed(writer);
         source.accept(sorter);
         sorter.finish();

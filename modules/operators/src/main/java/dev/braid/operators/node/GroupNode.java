@@ -84,14 +84,6 @@ public final class GroupNode extends OperatorNode {
         return stale ? 0 : groups.keys.size();
     }
 
-    /** Once it has finished, the partial rows of those of a chunk's distinct keys that it has. */
-    public Chunk find(Chunk keys) {
-        groups.keys.find(keys, ids);
-        int found = 0;
-        for (int i = 0; i < keys.size(); i++) if (ids[i] >= 0) ids[found++] = ids[i];
-        return groups.fetch(ids, found);
-    }
-
     /** Gives the window's rows once more, in any order. It has them until the next window's first rows come. */
     public void sendAgain(Sink sink) {
         groups.sendAll(sink);

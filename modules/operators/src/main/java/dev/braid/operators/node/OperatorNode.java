@@ -38,6 +38,10 @@ public abstract class OperatorNode implements Sink {
         return () -> consumers = all;
     }
 
+    final List<Sink> consumers() {
+        return Arrays.asList(consumers);
+    }
+
     protected final boolean hasConsumers() {
         return consumers.length > 0;
     }

@@ -2,7 +2,9 @@ package dev.braid.operators.node;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
+import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
@@ -36,7 +38,11 @@ public record Shape(List<Type> types, @Nullable Aggregation aggregation, List<Sh
     }
 
     public FrameReader newReader() {
-        return new FrameReader(blankColumns());
+        return new FrameReader(blankColumns(), aggregation);
+    }
+
+    public FrameWriter newWriter(Coding coding) {
+        return new FrameWriter(coding, aggregation);
     }
 
     public static int[] array(List<Integer> numbers) {

@@ -1,20 +1,13 @@
 package dev.braid.operators.node;
 
 import dev.braid.frame.Net;
-import dev.braid.operators.codec.Coding;
-import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.SliceBy;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.Limits;
-import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Divides a frame by the hash of some columns. The hash is part of the encoding: all producers must agree on it. */
@@ -28,31 +21,6 @@ public final class Slicer {
     private static final long EVERYWHERE = -1;
 
     private Slicer() {}
-
-    public static List<byte[]> slice(Shape shape, SliceKey key, byte[] frame, List<KeyRange> ranges, Coding coding) {
-        var table = new RowStore(shape.blankColumns());
-        shape.newReader().read(frame, chunk -> {
-            table.append(chunk);
-            Limits.checkTable(table.weight(), "what one stage divides among slices");
-        });
-        return encoders(table.rows(), key, ranges, coding).stream()
-                .map(Supplier::get)
-                .toList();
-    }
-
-    /** The same for a frame's rows, in its order. The ranges may be encoded on several threads at once. */
-    public static List<Supplier<byte[]>> encoders(Chunk all, SliceKey key, List<KeyRange> ranges, Coding coding) {
-        long[] hashes = hashes(all, key);
-        var frames = new ArrayList<Supplier<byte[]>>();
-        for (KeyRange range : ranges)
-            frames.add(() -> {
-                var rows = new int[hashes.length];
-                var writer = new FrameWriter(coding);
-                new Selector().send(all, rows, listRows(hashes, range, rows), writer);
-                return writer.take();
-            });
-        return frames;
-    }
 
     /** Passes on the rows of one range. */
     public static Sink keeping(SliceKey key, KeyRange range, Sink sink) {
@@ -75,7 +43,7 @@ public final class Slicer {
     }
 
     /** Lists a range's rows, with no branch to mispredict, and returns how many there are. */
-    private static int listRows(long[] hashes, KeyRange range, int[] rows) {
+    static int listRows(long[] hashes, KeyRange range, int[] rows) {
         long start = range.start();
         long last = range.end() - 1;
         int count = 0;
@@ -87,7 +55,7 @@ public final class Slicer {
         return count;
     }
 
-    private static long[] hashes(Chunk rows, SliceKey key) {
+    static long[] hashes(Chunk rows, SliceKey key) {
         var hashes = new long[rows.size()];
         for (int column : key.columns())
             if (key.by() == SliceBy.VALUES) addColumn(rows.column(column), hashes);

@@ -31,6 +31,16 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
                 .toList();
     }
 
+    /**
+     * Whether a stage's frames only pass between stages, and can be computed again. The others may be all that is left of their
+     * input, or be served by a shared job, so their coding never changes.
+     */
+    public boolean hasPassingFrames(int stage) {
+        return stage < stages.size() - 1
+                && stages.get(stage).historyWindows() != Stage.UNBOUNDED
+                && stages.getLast().inputs().stream().noneMatch(edge -> edge.from() == stage);
+    }
+
     public boolean hasUnboundedHistory() {
         return stages.stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
     }

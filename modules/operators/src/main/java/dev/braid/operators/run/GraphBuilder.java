@@ -23,6 +23,7 @@ import dev.braid.operators.join.Matcher;
 import dev.braid.operators.join.SteppedLookup;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
+import dev.braid.operators.node.MergeNode;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.RowStep;
@@ -143,7 +144,7 @@ final class GraphBuilder {
         if (!canonical) rows = node(index);
         else if (shape.aggregation() != null && order.isEmpty()) rows = sortedByKeys(index);
         else rows = add(TopNode.sorting(shape, order), node(index));
-        return new FrameOutput(rows, null, coding);
+        return new FrameOutput(rows, shape, null, coding);
     }
 
     /** Writes as many of an operator's rows as a result may have. Only the final stage leaves them in the result's order. */
@@ -155,7 +156,7 @@ final class GraphBuilder {
         rows.feed(chunk -> limit.count(chunk.size()));
         add(limit, add(TopNode.ofResult(shape, List.of(), order, shownColumns), rows));
         return new FrameOutput(
-                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
+                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), shape, limit, Coding.DENSE);
     }
 
     /** The same for a query whose limits apply to each tenant. */
@@ -168,7 +169,7 @@ final class GraphBuilder {
         rows.feed(limit::count);
         add(limit, add(TopNode.ofResult(shape, List.of(tenantColumn), order, shownColumns), rows));
         return new FrameOutput(
-                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
+                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), shape, limit, Coding.DENSE);
     }
 
     /** Writes what an operator makes of late rows, if it passes them on. */
@@ -225,6 +226,7 @@ final class GraphBuilder {
                 add(new StepNode(step(index), emptyAggregate(shapes.get(finish.input()))), node(finish.input()));
             case Operator.Aggregate aggregate ->
                 add(GroupNode.aggregating(shape, aggregate.keys(), context), node(aggregate.input()));
+            case Operator.Merge merge when mergesFrames(index) -> add(new MergeNode(shape), node(merge.input()));
             case Operator.Merge merge ->
                 add(
                         GroupNode.merging(
@@ -239,7 +241,7 @@ final class GraphBuilder {
                 yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
             }
             case Operator.Panes panes -> {
-                GroupNode input = merged(panes.input());
+                var input = (GroupNode) merged(panes.input());
                 var table = new PanesNode(shape, panes.rollup(), input, context);
                 tables.put(index, table);
                 yield add(table, input);
@@ -358,9 +360,10 @@ final class GraphBuilder {
     /** Leaving out columns keeps the order and the chunks, so it needs no second table. */
     private OperatorNode sortedByKeys(int index) {
         if (built[index] instanceof ScannedGroups groups) return groups;
-        if (!(operators.get(index) instanceof Operator.Narrow narrow) || narrow.presence() >= 0)
-            return merged(index).sorted();
-        return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
+        if (operators.get(index) instanceof Operator.Narrow narrow && narrow.presence() < 0)
+            return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
+        OperatorNode groups = merged(index);
+        return groups instanceof MergeNode frames ? frames.sorted() : ((GroupNode) groups).sorted();
     }
 
     /** Whether a partial relation has each key once already. */
@@ -374,9 +377,19 @@ final class GraphBuilder {
     }
 
     /** A partial relation with each key once. */
-    private GroupNode merged(int index) {
+    private OperatorNode merged(int index) {
         OperatorNode source = node(index);
-        return source instanceof GroupNode groups ? groups : add(GroupNode.merging(shapes.get(index)), source);
+        if (source instanceof GroupNode || source instanceof MergeNode) return source;
+        return add(GroupNode.merging(shapes.get(index)), source);
+    }
+
+    /** Whether it merges an edge's frames by all their keys, and nothing needs its table. */
+    private boolean mergesFrames(int index) {
+        return ofTables == null
+                && operators.get(index) instanceof Operator.Merge(int input, List<Integer> keys)
+                && (operators.get(input) instanceof Operator.Input || operators.get(input) instanceof Operator.Section)
+                && Arrays.equals(Shape.array(keys), Chunk.everyRow(types(input).size()))
+                && operators.stream().noneMatch(it -> it instanceof Operator.Panes panes && panes.input() == index);
     }
 
     private static Chunk emptyAggregate(Shape partial) {
@@ -408,10 +421,16 @@ final class GraphBuilder {
 
     private OperatorNode join(Operator.Join join, BitSet needed) {
         int[] keys = Matcher.columns(join.match(), false);
-        if (join.keepsAllUpTo() > 0 || picksGroupsByKey(join)) {
-            var fetch = new GroupFetchNode(merged(join.left()), index(join.right(), keys), join.keepsAllUpTo());
-            nodes.add(fetch);
-            return fetch;
+        if (ofTables == null && (join.keepsAllUpTo() > 0 || picksGroupsByKey(join))) {
+            Shape shape = shapes.get(join.left());
+            OperatorNode groups = node(
+                    mergesFrames(join.left())
+                            ? operators.get(join.left()).reads().getFirst()
+                            : join.left());
+            IndexNode wanted = index(join.right(), keys);
+            OperatorNode fetch = add(new GroupFetchNode(shape, wanted, join.keepsAllUpTo()), groups);
+            fetch.sources = new OperatorNode[] {groups, wanted};
+            return add(GroupNode.merging(shape), fetch);
         }
         IndexNode whole = join.kind() == Operator.JoinKind.FULL ? index(join.right(), keys) : null;
         Keyed right = whole == null ? partners(join.left(), join.right(), keys) : new Keyed(whole, keys);

@@ -18,6 +18,7 @@ import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.history.PaneSet;
 import dev.braid.operators.history.PanesCompactor;
 import dev.braid.operators.node.CanonicalFrames;
+import dev.braid.operators.node.FrameParts;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
@@ -164,8 +165,9 @@ public final class InterpretedQuery implements CompiledQuery {
         List<byte[]> sections = producer.isBundled() ? Bundles.split(frame) : List.of(frame);
         var shares = new ArrayList<List<byte[]>>();
         for (int i = 0; i < sections.size(); i++) {
-            Coding its = producer.isBundled() ? FrameReader.coding(sections.get(i)) : coding;
-            shares.add(Slicer.slice(producer.section(i), producer.program().sliceKey(i), sections.get(i), ranges, its));
+            byte[] rows = sections.get(i);
+            shares.add(FrameParts.of(
+                    producer.section(i), producer.program().sliceKey(i), rows, ranges, FrameReader.coding(rows)));
         }
         return producer.joined(shares);
     }
@@ -218,16 +220,23 @@ public final class InterpretedQuery implements CompiledQuery {
         scanned.forEach((index, use) -> builder.built[index] = builder.add(new ScannedGroups(use)));
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
-            return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);
+            return new Pipeline(
+                    context,
+                    builder,
+                    sections.stream()
+                            .map(section -> output(builder, section, stage))
+                            .toList(),
+                    it,
+                    coding);
         int index = operators.size() - 1;
         FrameOutput output;
         if (stage < prepared.length - 1)
             output = output(
-                    builder, Outputs.of(plan, stage, other -> prepare(other).program()));
+                    builder, Outputs.of(plan, stage, other -> prepare(other).program()), stage);
         else output = finalOutput(builder, index, it.program());
         FrameOutput late =
                 plan.stages().get(stage).scope() == Stage.Scope.SITE ? null : builder.lateOutput(index, coding);
-        return new Pipeline(context, builder, List.of(output), false, coding).passingLateRows(late);
+        return new Pipeline(context, builder, List.of(output), it, coding).passingLateRows(late);
     }
 
     private synchronized LatePaths latePaths() {
@@ -242,18 +251,12 @@ public final class InterpretedQuery implements CompiledQuery {
                 index, program.order(), program.shownColumns(), tenantIndex().getAsInt(), true);
     }
 
-    /** What a final stage reads must have the bytes that its query's own stage would send. */
-    private List<FrameOutput> outputs(GraphBuilder builder, List<Operator.Output> sections, int stage) {
-        boolean forFinalStage = plan.stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == stage);
-        return sections.stream()
-                .map(section -> forFinalStage || coding == Coding.QUICK
-                        ? output(builder, section)
-                        : builder.output(section.input(), List.of(), true, Coding.RELATIVE))
-                .toList();
-    }
-
-    private FrameOutput output(GraphBuilder builder, Operator.Output output) {
+    private FrameOutput output(GraphBuilder builder, Operator.Output output, int stage) {
         boolean dense = coding == Coding.DENSE;
+        if (dense
+                && plan.hasPassingFrames(stage)
+                && prepare(stage).shapes().get(output.input()).aggregation() != null)
+            return builder.output(output.input(), List.of(), true, Coding.GROUPS);
         if (!dense || output.resultOrder() == null) return builder.output(output.input(), List.of(), dense, coding);
         return output.tenantColumn() instanceof Integer tenantColumn
                 ? builder.tenantsResult(

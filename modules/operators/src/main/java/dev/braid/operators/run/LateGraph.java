@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.history.CarryNode;
 import dev.braid.operators.node.GroupNode;
@@ -54,7 +55,8 @@ final class LateGraph {
     List<byte[]> finish(@Nullable FrameOutput output) {
         var frames = new ArrayList<byte[]>();
         Runnable collect = () -> {
-            if (output != null && !output.isEmpty()) frames.add(new LateFrame(context.window, output.take()).encode());
+            if (output != null && output.take().getFirst() instanceof byte[] rows && FrameReader.hasRows(rows))
+                frames.add(new LateFrame(context.window, rows).encode());
         };
         long present = context.window;
         waiting.forEach((window, deliveries) -> {

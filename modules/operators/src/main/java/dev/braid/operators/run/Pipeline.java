@@ -14,6 +14,8 @@ import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.TopNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
+import dev.braid.operators.plan.KeyRange;
+import dev.braid.operators.run.InterpretedQuery.Prepared;
 import dev.braid.operators.scan.ScannedGroups;
 import dev.braid.operators.scan.SharedScan;
 import dev.braid.operators.table.LatestNode;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +35,9 @@ final class Pipeline implements StageRunner {
     /** Such a frame may have too few rows to be measured by their count. */
     private static final int LARGE_FRAME_BYTES = 256 << 10;
 
-    final List<FrameOutput> outputs;
     final Snapshots snapshots;
 
+    private final List<FrameOutput> outputs;
     private final WindowContext context;
     private final List<OperatorNode> nodes;
     private final Map<Integer, List<InputNode>> inputs;
@@ -43,18 +46,25 @@ final class Pipeline implements StageRunner {
     private final LateGraph lateGraph;
     private final Set<Integer> optionalInputs;
     private final Map<Integer, InputPast> pasts;
+    private final Prepared prepared;
     private final boolean bundled;
     private final boolean replicated;
     private final boolean canRewind;
     private @Nullable FrameOutput lateOutput;
     private List<byte[]> late = List.of();
-    private byte @Nullable [] frame;
+    private List<KeyRange> ranges = List.of(KeyRange.ALL);
+
+    /** Whether rows of this window may have reached the outputs. */
+    private boolean isWriting;
+
+    private @Nullable Map<KeyRange, byte[]> frames;
     private @Nullable LongConsumer meter;
     private int unmeasuredRows;
 
-    Pipeline(WindowContext context, GraphBuilder builder, List<FrameOutput> outputs, boolean bundled, Coding coding) {
+    Pipeline(WindowContext context, GraphBuilder builder, List<FrameOutput> outputs, Prepared prepared, Coding coding) {
         this.outputs = outputs;
-        this.bundled = bundled;
+        this.prepared = prepared;
+        bundled = prepared.isBundled();
         this.context = context;
         nodes = builder.nodes;
         inputs = builder.inputs;
@@ -125,7 +135,7 @@ final class Pipeline implements StageRunner {
 
     @Override
     public void accept(int input, byte[] inputFrame) {
-        if (frame != null) throw new IllegalStateException("window " + window() + " has finished");
+        if (frames != null) throw new IllegalStateException("window " + window() + " has finished");
         List<InputNode> readers = inputs.getOrDefault(input, List.of());
         List<byte[]> sections = bundled ? Bundles.split(inputFrame) : List.of();
         for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
@@ -163,6 +173,7 @@ final class Pipeline implements StageRunner {
      */
     @Override
     public void complete(int input) {
+        isWriting = true;
         for (InputNode completed : inputs.getOrDefault(input, List.of())) completed.drained = true;
         for (OperatorNode node : nodes) {
             if (isFed(node) && !node.leadsToProbe) drain(node);
@@ -172,18 +183,33 @@ final class Pipeline implements StageRunner {
 
     @Override
     public byte[] finish() {
-        if (frame != null) return frame;
+        return Objects.requireNonNull(finishParts().get(KeyRange.ALL));
+    }
+
+    @Override
+    public void divide(List<KeyRange> wanted) {
+        if (isWriting || wanted.equals(ranges)) return;
+        ranges = wanted;
+        for (int i = 0; i < outputs.size(); i++)
+            outputs.get(i).divide(prepared.program().sliceKey(i), wanted);
+    }
+
+    @Override
+    public Map<KeyRange, byte[]> finishParts() {
+        if (frames != null) return frames;
+        isWriting = true;
         for (OperatorNode node : nodes) {
             drain(node);
             node.finished = true;
         }
-        frame = bundled
-                ? Bundles.join(outputs.stream().map(FrameOutput::take).toList())
-                : outputs.getFirst().take();
+        List<byte[]> parts =
+                prepared.joined(outputs.stream().map(FrameOutput::take).toList());
+        frames = new TreeMap<>();
+        for (int i = 0; i < parts.size(); i++) frames.put(ranges.get(i), parts.get(i));
         if (!lateGraph.nodes.isEmpty()) late = Limits.lifted(() -> lateGraph.finish(lateOutput));
-        if (replicated) Limits.checkFrame(frame.length);
+        if (replicated) for (byte[] part : parts) Limits.checkFrame(part.length);
         measure();
-        return frame;
+        return frames;
     }
 
     @Override
@@ -193,18 +219,20 @@ final class Pipeline implements StageRunner {
 
     @Override
     public void rewind() {
-        if (!canRewind || frame == null) throw new IllegalStateException("window " + window() + " can't be taken back");
+        if (!canRewind || frames == null)
+            throw new IllegalStateException("window " + window() + " can't be taken back");
         for (OperatorNode node : nodes) {
             node.rewind();
             node.finished = node.drained = false;
         }
-        frame = null;
+        frames = null;
+        isWriting = false;
         measure();
     }
 
     @Override
     public void advance() {
-        finish();
+        finishParts();
         clear();
     }
 
@@ -252,7 +280,8 @@ final class Pipeline implements StageRunner {
             node.advance();
             node.finished = node.drained = false;
         }
-        frame = null;
+        frames = null;
+        isWriting = false;
         context.window++;
         measure();
     }

@@ -10,17 +10,14 @@ import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Operator;
-import dev.braid.operators.run.InterpretedQuery.Prepared;
 import dev.braid.operators.scan.SharedScan;
 import dev.braid.operators.scan.Use;
 import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,20 +81,16 @@ public final class SiteRun implements SiteRunner {
 
     @Override
     public byte[] run(long window, List<Batch> batches) {
-        return closing(window, batches, from -> finish(window, from));
+        return encoders(window, batches, List.of(KeyRange.ALL)).getFirst().get();
     }
 
     @Override
     public List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges) {
-        return closing(window, batches, from -> encoders(window, from, ranges));
-    }
-
-    /** Whatever throws is left half way through a window, so it is not used again. */
-    private <T> T closing(long window, List<Batch> batches, Function<@Nullable SharedScan, T> work) {
+        // Whatever throws is left half way through a window, so it is not used again.
         try {
             if (canShare()) own().scan(window, batches);
             else context.batches = batches;
-            T result = work.apply(own);
+            List<Supplier<byte[]>> result = encoders(window, own, ranges);
             clear();
             return result;
         } catch (RuntimeException | Error failure) {
@@ -110,15 +103,19 @@ public final class SiteRun implements SiteRunner {
         }
     }
 
-    private byte[] finish(long window, @Nullable SharedScan from) {
+    private List<Supplier<byte[]>> encoders(long window, @Nullable SharedScan from, List<KeyRange> ranges) {
         Pipeline pipeline = idle();
         idle = null;
         context.window = window;
         if (from == null) pipeline.expectBatches();
         else pipeline.readFrom(from);
-        byte[] frame = pipeline.finish();
+        pipeline.divide(ranges);
+        Map<KeyRange, byte[]> parts = pipeline.finishParts();
         keep(pipeline);
-        return frame;
+        return ranges.stream()
+                .map(parts::get)
+                .<Supplier<byte[]>>map(part -> () -> part)
+                .toList();
     }
 
     private void keep(Pipeline pipeline) {
@@ -131,32 +128,6 @@ public final class SiteRun implements SiteRunner {
         isOpen = false;
         if (own != null) own.clear();
         else keep(idle());
-    }
-
-    private List<Supplier<byte[]>> encoders(long window, @Nullable SharedScan from, List<KeyRange> ranges) {
-        if (ranges.contains(KeyRange.ALL))
-            return withWhole(finish(window, from), ranges).stream()
-                    .<Supplier<byte[]>>map(part -> () -> part)
-                    .toList();
-        Prepared it = query.prepare(stage);
-        List<FrameOutput> outputs = idle().outputs;
-        for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
-        finish(window, from);
-        List<List<Supplier<byte[]>>> sections = IntStream.range(0, outputs.size())
-                .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
-                .toList();
-        return IntStream.range(0, ranges.size())
-                .<Supplier<byte[]>>mapToObj(range -> () -> encode(it, sections, range))
-                .toList();
-    }
-
-    private static byte[] encode(Prepared it, List<List<Supplier<byte[]>>> sections, int range) {
-        byte[] part = it.joined(sections.stream()
-                        .map(section -> List.of(section.get(range).get()))
-                        .toList())
-                .getFirst();
-        Limits.checkFrame(part.length);
-        return part;
     }
 
     @Override
@@ -227,14 +198,6 @@ public final class SiteRun implements SiteRunner {
 
     private List<Operator> operators() {
         return query.prepare(stage).program().operators();
-    }
-
-    private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
-        var others = new ArrayList<>(ranges);
-        others.remove(KeyRange.ALL);
-        var parts = new ArrayList<byte[]>(others.isEmpty() ? List.of() : query.slice(stage, frame, others));
-        parts.add(ranges.indexOf(KeyRange.ALL), frame);
-        return parts;
     }
 
     private SharedScan own() {

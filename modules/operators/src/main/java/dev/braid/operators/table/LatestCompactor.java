@@ -4,8 +4,8 @@ import dev.braid.frame.Type;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.node.CanonicalFrames;
+import dev.braid.operators.node.FrameParts;
 import dev.braid.operators.node.Shape;
-import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Op;
@@ -56,7 +56,7 @@ public final class LatestCompactor implements Compactor {
 
     @Override
     public List<byte[]> divide(byte[] frame, List<KeyRange> ranges) {
-        return Slicer.slice(shape, key, frame, ranges, Coding.DENSE);
+        return FrameParts.of(shape, key, frame, ranges, Coding.DENSE);
     }
 
     @Override

@@ -67,6 +67,15 @@ public record Chunk(Vector[] columns, int size) {
         return bytes;
     }
 
+    /** About how much heap it takes, unless it shares some. It is quicker than {@link #weight}. */
+    public long bytes() {
+        long bytes = 0;
+        for (Vector column : columns)
+            bytes +=
+                    column.isTally() ? 2L * Long.BYTES * size + column.entries().bytes() : column.weight(0, size);
+        return bytes;
+    }
+
     /** The heap that the texts of so many rows take beyond their characters, if none is shared. */
     public long textOverhead(int rows) {
         long bytes = 0;

@@ -1,5 +1,6 @@
 package dev.braid.operators.vector;
 
+import dev.braid.frame.Net;
 import dev.braid.operators.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,6 +30,38 @@ public final class Order {
             if (values != 0) return key.descending() ? -values : values;
         }
         return 0;
+    }
+
+    /** Whether each row comes after the one before, in the {@linkplain #total total order} of all its columns. */
+    public static boolean ascends(Chunk rows) {
+        // For each pair of neighbours, the sign of the first difference.
+        var signs = new byte[Math.max(0, rows.size() - 1)];
+        for (Vector column : rows.columns()) {
+            if (column.isConstant()) continue;
+            compareNeighbours(column.nulls(), -1, 0, signs);
+            switch (column.type().kind()) {
+                case BOOLEAN, BIGINT, DECIMAL, TIMESTAMP -> compareNeighbours(column.values(), -1, 0, signs);
+                case DOUBLE, VARCHAR -> {
+                    for (int i = 0; i < signs.length; i++)
+                        if (signs[i] == 0) signs[i] = (byte) Integer.signum(compare(column, i + 1, column, i));
+                }
+                case INET, CIDR -> {
+                    compareNeighbours(column.lane(Vector.SHAPE), Net.V6, 0, signs);
+                    compareNeighbours(column.lane(Vector.HIGH), -1, Long.MIN_VALUE, signs);
+                    compareNeighbours(column.lane(Vector.LOW), -1, Long.MIN_VALUE, signs);
+                    compareNeighbours(column.lane(Vector.SHAPE), -1, 0, signs);
+                }
+            }
+        }
+        int all = 0;
+        for (byte sign : signs) all |= sign - 1;
+        return all == 0;
+    }
+
+    private static void compareNeighbours(long[] lane, long mask, long flip, byte[] signs) {
+        if ((Vector.varyingBits(lane, signs.length + 1) & mask) == 0) return;
+        for (int i = 0; i < signs.length; i++)
+            if (signs[i] == 0) signs[i] = (byte) Long.compare((lane[i + 1] & mask) ^ flip, (lane[i] & mask) ^ flip);
     }
 
     /** Compares values of one type, taking no notice of nulls. */

@@ -122,6 +122,14 @@ public final class Vector {
         return entries.get();
     }
 
+    /** How many entries a tally's first rows have, which lists none. */
+    public long entryCount(int count) {
+        long[] starts = lanes[START], ends = lanes[END];
+        long total = 0;
+        for (int i = 0; i < count; i++) total += ends[i] - starts[i];
+        return total;
+    }
+
     public void setEntries(Chunk given) {
         entries = () -> given;
     }
@@ -250,13 +258,23 @@ public final class Vector {
         for (int i = 0; i < count; i++) target[i] = source[rows[i]];
     }
 
+    /** The bits that are not the same in all values. Unlike their least and greatest, this takes vector instructions. */
+    public static long varyingBits(long[] values, int count) {
+        if (values == ZEROS) return 0;
+        long first = values[0];
+        long varying = 0;
+        for (int i = 0; i < count; i++) varying |= values[i] ^ first;
+        return varying;
+    }
+
     /** Copies another's first rows to the end of the {@code size} rows that it has. */
     public void append(int size, Vector source, int count) {
         reserve(size + count).copy(source, 0, size, count);
         if (tally) appendEntries(size, source.entries(), count);
     }
 
-    private void copy(Vector source, int from, int to, int count) {
+    /** Any consecutive rows, without a tally's entries. */
+    void copy(Vector source, int from, int to, int count) {
         for (int i = 0; i < lanes.length; i++) System.arraycopy(source.lanes[i], from, lanes[i], to, count);
         if (isText()) System.arraycopy(source.texts, from, texts, to, count);
         if (source.hasNulls) System.arraycopy(source.nulls, from, writableNulls(), to, count);

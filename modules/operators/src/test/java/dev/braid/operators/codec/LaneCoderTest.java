@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class LaneCoderTest {
-    @Property(seed = "1", tries = 3000)
+    @Property(seed = "1", tries = 6000)
     void lanesComeBackAsWritten(
             @ForAll Coding coding, @ForAll @IntRange(min = 1, max = Chunk.ROWS) int count, @ForAll long seed) {
         var random = new SplittableRandom(seed);
@@ -35,29 +35,5 @@ class LaneCoderTest {
         coding.newCoder().read(in, count, read);
         assertThat(read).isEqualTo(values);
         assertThat(in.remaining()).isZero();
-    }
-
-    @Property(seed = "1", tries = 300)
-    void lanesThatMostlyRepeatEarlierOnesComeBackAndTakeLittleRoom(
-            @ForAll @IntRange(min = 500, max = Chunk.ROWS) int count, @ForAll long seed) {
-        var random = new SplittableRandom(seed);
-        var lanes = new long[20][];
-        lanes[0] = random.longs(count).toArray();
-        var out = new WireWriter();
-        LaneCoder writer = Coding.RELATIVE.newCoder();
-        for (int lane = 0; lane < lanes.length; lane++) {
-            if (lane > 0) lanes[lane] = lanes[lane - 1].clone();
-            for (int changes = random.nextInt(count / 20); changes > 0; changes--)
-                lanes[lane][random.nextInt(count)] = random.nextLong();
-            writer.write(lanes[lane], count, out);
-        }
-        assertThat(out.toBytes().length).isLessThan(4 * Long.BYTES * count);
-        var in = new WireReader(out.toBytes());
-        LaneCoder reader = Coding.RELATIVE.newCoder();
-        var read = new long[count];
-        for (long[] lane : lanes) {
-            reader.read(in, count, read);
-            assertThat(read).isEqualTo(lane);
-        }
     }
 }

@@ -1,6 +1,8 @@
 package dev.braid.replica.output;
 
+import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.KeyRange;
+import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A window's output, as the key ranges that consumers have wanted. Only a site stage's may lack the whole. Built off the loop. */
@@ -22,6 +25,25 @@ public record Frame(long window, SortedMap<KeyRange, byte[]> parts) {
         var parts = new TreeMap<KeyRange, byte[]>();
         for (int i = 0; i < ranges.size(); i++) parts.put(ranges.get(i), envelopes.get(i));
         return new Frame(window, parts);
+    }
+
+    /** Finishes a runner's window. */
+    public static Frame of(long window, Coverage coverage, StageRunner runner, QueryCode code, int stage) {
+        var parts = new TreeMap<>(runner.finishParts());
+        List<KeyRange> ranges = List.copyOf(parts.keySet());
+        List<List<byte[]>> late = runner.lateRows().stream()
+                .map(rows -> code.get().slice(stage, rows, ranges))
+                .toList();
+        parts.replaceAll((range, rows) -> FrameEnvelope.ofPart(coverage, rows, late, ranges.indexOf(range))
+                .encode());
+        return new Frame(window, parts);
+    }
+
+    /** What a stage after the sites writes. It spools the whole, which suits any later consumer. */
+    public static List<KeyRange> withWhole(List<KeyRange> ranges) {
+        return Stream.concat(Stream.of(KeyRange.ALL), ranges.stream())
+                .distinct()
+                .toList();
     }
 
     public byte[] whole() {

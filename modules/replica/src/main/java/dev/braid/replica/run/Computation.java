@@ -106,6 +106,7 @@ final class Computation {
     Result guess(List<Delivery> assumed, List<KeyRange> ranges) {
         return gauge.run(() -> {
             takeBackGuess();
+            runner().divide(Frame.withWhole(ranges));
             assumed.forEach(this::feed);
             guess = end(Ending.FINISH, ranges, List.of());
             return guess;
@@ -150,6 +151,7 @@ final class Computation {
         if (step.advance()) running.advance();
         List<FrozenState> frozen =
                 step.freezers().stream().map(freezer -> freezer.apply(running)).toList();
+        running.divide(Frame.withWhole(step.ranges()));
         for (Seed seed : step.seeds()) running.seed(seed.operator(), ownRows(seed));
         for (Delivery delivery : step.deliveries()) {
             if (kept != null && step.ending() == Ending.STAY_OPEN) {
@@ -195,8 +197,7 @@ final class Computation {
                     running.optionalInputs(),
                     running.needsOptionalInputs());
         long window = running.window();
-        Frame frame = Frame.whole(window, new FrameEnvelope(covered, running.finish(), running.lateRows()).encode())
-                .divided(ranges, code, stage);
+        Frame frame = Frame.of(window, covered, running, code, stage).divided(ranges, code, stage);
         return new Result(
                 frozen,
                 frame,

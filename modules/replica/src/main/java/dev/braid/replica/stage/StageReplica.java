@@ -104,9 +104,11 @@ public final class StageReplica {
         recovery.startIfNew();
     }
 
+    /** Passing frames may be coded otherwise by each release, so an earlier one's are left to be deleted. */
     public static String directory(Query query, Partition partition) {
+        String coding = query.plan().hasPassingFrames(partition.stage()) ? "-g1" : "";
         return DIRECTORY + "/" + Dataflow.fileName(query) + "-" + partition.stage() + "-" + partition.zone() + "-"
-                + partition.slice() + "of" + partition.slices();
+                + partition.slice() + "of" + partition.slices() + coding;
     }
 
     public FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
