@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node is told at its start. The topology, scripts and retention only seed the catalog, which wins once the
+ * What a node is told at its start. The topology, scripts, peak and retention only seed the catalog, which wins once the
  * cluster has formed. The rest belongs to the machine and applies at every start.
  *
  * @param secrets the first is current, and the others are still accepted
@@ -21,6 +21,7 @@ public record ClusterFile(
         Topology topology,
         List<byte[]> secrets,
         List<Script> scripts,
+        Peak peak,
         long keepWindows,
         OptionalLong retentionBytes,
         long relayBytesPerSecond,
@@ -35,6 +36,11 @@ public record ClusterFile(
 
     /** A SQL file's name, for messages, and its text. */
     public record Script(String name, String text) {}
+
+    /** The most rows that the cluster expects, and the queries that have so many keys that they need slices for those. */
+    public record Peak(double rowsPerSecond, List<String> queries) {
+        public static final Peak NONE = new Peak(0, List.of());
+    }
 
     /** The settings that a running node takes from a changed file. */
     public record Live(@Nullable AlertmanagerSettings alertmanager, TenantQuotas tenantQuotas) {
@@ -60,10 +66,15 @@ public record ClusterFile(
 
     /** A cluster with default settings and no files. */
     public static ClusterFile of(Topology topology, byte[] secret, String sql) {
+        return of(topology, secret, sql, Peak.NONE);
+    }
+
+    public static ClusterFile of(Topology topology, byte[] secret, String sql, Peak peak) {
         return new ClusterFile(
                 topology,
                 List.of(secret),
                 List.of(new Script("script", sql)),
+                peak,
                 DEFAULT_KEEP_WINDOWS,
                 OptionalLong.empty(),
                 Long.MAX_VALUE,

@@ -35,6 +35,7 @@ final class ClusterFileReader {
                         "plaintext_http",
                         "tls",
                         "sql",
+                        "peak",
                         "retention",
                         "retention_size",
                         "relay_mbit",
@@ -72,6 +73,7 @@ final class ClusterFileReader {
                 topology,
                 SecretFile.read(secretFile),
                 List.copyOf(scripts),
+                root.find("peak") instanceof Setting given ? peak(given) : ClusterFile.Peak.NONE,
                 keepWindows(root.find("retention")),
                 retentionBytes(root.find("retention_size")),
                 relay == null ? Long.MAX_VALUE : (long) (relay.number(1, 100_000) * 125_000),
@@ -81,6 +83,13 @@ final class ClusterFileReader {
                 live(root),
                 file,
                 secretFile);
+    }
+
+    private static ClusterFile.Peak peak(Setting peak) {
+        peak.allowing("rows_per_second", "queries");
+        return new ClusterFile.Peak(
+                peak.get("rows_per_second").number(1, 1e9),
+                peak.get("queries").items().stream().map(Setting::text).toList());
     }
 
     private Topology topology(Setting list) {

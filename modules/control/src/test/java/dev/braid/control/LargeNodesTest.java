@@ -16,6 +16,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
+import dev.braid.control.placement.Demand;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.replica.flow.Dataflow;
@@ -34,8 +35,7 @@ class LargeNodesTest {
     private static final List<String> REGIONS = List.of("ams", "nyc", "sin", "sao");
     private static final double HOT_WEIGHT = 0.24;
 
-    private final Map<Partition, Double> weights = new HashMap<>();
-    private final Map<Partition, Double> heapShares = new HashMap<>();
+    private final Map<Partition, Demand> demands = new HashMap<>();
     private final Map<NodeId, Double> loads = new HashMap<>();
     private final Map<NodeId, Integer> cores = new HashMap<>();
     private ClusterState state = first();
@@ -43,7 +43,7 @@ class LargeNodesTest {
     LargeNodesTest() {
         state.topology().nodes().forEach(node -> cores.put(node.id(), 8));
         for (Replica replica : state.catalog().replicas())
-            weights.put(replica.partition(), replica.partition().zone().isEmpty() ? 0.01 : 0.06);
+            weigh(replica.partition(), replica.partition().zone().isEmpty() ? 0.01 : 0.06);
     }
 
     /** As recorded while one host was starved, evenly loaded, and with only two of Europe's eight cores idle. */
@@ -107,12 +107,9 @@ class LargeNodesTest {
     void slicesOfALargeStateGetAHeapEach(boolean measured) {
         Query query = state.newest("anomalies");
         var full = new Partition(query.id(), 1, "ams", 0, 1);
-        weights.remove(full);
-        if (measured) {
-            weights.put(full, 0.4);
-            heapShares.put(full, 0.2);
-        }
-        Move split = new MovePlanner(facts(), 0).reslice(query, full, 2, "full", MovePlanner.Hosts.WITH_HEAP);
+        demands.remove(full);
+        if (measured) demands.put(full, new Demand(0, 0.2, 0, 0));
+        Move split = new MovePlanner(facts(), 0).reslice(query, full, 2, "full", false);
         assertThat(split.joiners())
                 .extracting(joiner -> joiner.node())
                 .hasSize(4)
@@ -130,19 +127,19 @@ class LargeNodesTest {
                     .filter(slice -> slice.stage() < query.finalStage())
                     .distinct()
                     .toList();
-            hot.forEach(slice -> weights.put(slice, HOT_WEIGHT));
+            hot.forEach(slice -> weigh(slice, HOT_WEIGHT));
             hot.forEach(slice -> split(query, slice));
         }
     }
 
     private void split(Query query, Partition slice) {
-        Move move = new MovePlanner(facts(), 0).reslice(query, slice, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
+        Move move = new MovePlanner(facts(), 0).reslice(query, slice, 2, "hot", true);
         assertThat(move).as("the split of %s", slice).isNotNull();
         var draft = new Draft(state);
         draft.replicas.removeIf(replica -> replica.partition().equals(slice));
         for (var joiner : move.joiners()) {
             draft.replicas.add(joiner.serving(true));
-            weights.put(joiner.partition(), HOT_WEIGHT / 2);
+            weigh(joiner.partition(), HOT_WEIGHT / 2);
         }
         state = draft.toState();
     }
@@ -155,8 +152,12 @@ class LargeNodesTest {
                 .toList();
     }
 
+    private void weigh(Partition slice, double weight) {
+        demands.put(slice, new Demand(weight / 2, 0, 0, 0));
+    }
+
     private PlacementInput facts() {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), weights, heapShares, loads, Map.of(), cores);
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), cores);
     }
 
     /** The direct queries stand for the final stages of those that share a job. */

@@ -10,7 +10,6 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.StageZone;
-import dev.braid.platform.Hardware;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -91,17 +90,6 @@ class PacingTest {
             assertThat(zonesWithNewSlices(false)).doesNotHaveDuplicates();
             return zonesWithNewSlices(true).size() == 10;
         });
-    }
-
-    @ParameterizedTest
-    @CsvSource({"8, 60, 4", "4, 60, 2", "3, 60, 1", "8, 45, 1"})
-    void spreadsAStageOverALargeNodesCoresBeforeItIsHot(int cores, long workMillis, int slices) {
-        rig.world
-                .machines()
-                .forEach(machine -> machine.hardware = new Hardware(machine.hardware.machine(), cores, cores));
-        rig.workNanos = (partition, _) -> inEurope(partition) ? workMillis * 1_000_000 / partition.slices() : 5_000_000;
-        rig.run(60);
-        assertThat(slicesInEurope()).isEqualTo(slices);
     }
 
     @Test

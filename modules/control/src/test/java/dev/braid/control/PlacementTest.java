@@ -1,6 +1,7 @@
 package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -13,6 +14,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
+import dev.braid.control.placement.Demand;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;
 import java.util.HashMap;
@@ -49,30 +51,27 @@ class PlacementTest {
     @Test
     void aSplitThatFindsTooLittleRoomTakesNoneUp() {
         Topology topology = Maps.topology(15, 3, 6);
-        ClusterState state = first(topology, "stream:pings regional:q");
-        Query query = state.catalog().queries().getFirst();
+        ClusterState state = first(topology, "stream:pings regional:q regional:r");
+        Query query = state.newest("q");
+        Query lighter = state.newest("r");
         var europe = new Partition(1, 1, "europe", 0, 1);
         var loads = new HashMap<NodeId, Double>();
-        topology.nodes().forEach(node -> loads.put(node.id(), 0.9));
+        topology.nodes().forEach(node -> loads.put(node.id(), 0.7));
         loads.put(new NodeId("europe1-3"), 0.3);
         loads.put(new NodeId("europe2-3"), 0.3);
-        var asia = new Partition(1, 1, "asia", 0, 1);
+        var its = new Partition(lighter.id(), 1, "europe", 0, 1);
         var survey = new PlacementInput(
                 state,
                 (_, _) -> Double.NaN,
                 Map.of(),
-                Map.of(europe, 1.0, asia, 0.6),
-                Map.of(),
+                Map.of(europe, work(0.5), its, work(0.3)),
                 loads,
                 Map.of(),
                 Map.of());
-        Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
+        Move unhindered = new MovePlanner(survey, 0).reslice(lighter, its, 2, "hot", true);
         var rebalancer = new MovePlanner(survey, 0);
-        assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
-                .isNull();
-        assertThat(rebalancer.reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
-                .isNotNull()
-                .isEqualTo(unhindered);
+        assertThat(rebalancer.reslice(query, europe, 2, "hot", true)).isNull();
+        assertThat(rebalancer.reslice(lighter, its, 2, "hot", true)).isNotNull().isEqualTo(unhindered);
     }
 
     @Test
@@ -85,9 +84,9 @@ class PlacementTest {
         loads.put(new NodeId("europe2-3"), 0.1);
         var europe = new Partition(1, 1, "europe", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), Map.of(), loads, Map.of(), Map.of());
-        Move split = new MovePlanner(survey, 0)
-                .reslice(state.catalog().queries().getFirst(), europe, 8, "hot", MovePlanner.Hosts.WITH_ROOM);
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.2)), loads, Map.of(), Map.of());
+        Move split =
+                new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 8, "hot", true);
         assertThat(split.partition().slices()).isEqualTo(2);
     }
 
@@ -102,13 +101,12 @@ class PlacementTest {
                 state,
                 (_, _) -> Double.NaN,
                 Map.of(),
-                Map.of(europe, 0.46),
-                Map.of(europe, 0.23),
+                Map.of(europe, new Demand(0, 0.23, 0, 0)),
                 loads,
                 Map.of(),
                 Map.of());
-        Move split = new MovePlanner(survey, 0)
-                .reslice(state.catalog().queries().getFirst(), europe, 2, "full", MovePlanner.Hosts.WITH_HEAP);
+        Move split =
+                new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 2, "full", false);
         assertThat(split.joiners()).hasSize(4).noneMatch(joiner -> old.contains(joiner.node()));
         assertThat(split.joiners().stream().map(joiner -> joiner.node())).doesNotHaveDuplicates();
     }
@@ -118,9 +116,15 @@ class PlacementTest {
         ClusterState state = first(Maps.topology(10, 3, 6), "stream:pings regional:q");
         var europe = new Partition(1, 1, "europe", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(europe, 0.2), Map.of(), Map.of(), Map.of());
-        Move split = new MovePlanner(survey, 0)
-                .reslice(state.catalog().queries().getFirst(), europe, 4, "full", MovePlanner.Hosts.WITH_HEAP);
+                state,
+                (_, _) -> Double.NaN,
+                Map.of(),
+                Map.of(europe, new Demand(0, 0.2, 0, 0)),
+                Map.of(),
+                Map.of(),
+                Map.of());
+        Move split =
+                new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 4, "full", false);
         assertThat(split.joiners())
                 .hasSize(8)
                 .allMatch(joiner -> joiner.node().name().startsWith("europe"));
@@ -134,9 +138,9 @@ class PlacementTest {
         state.topology().nodes().forEach(node -> loads.put(node.id(), 0.7));
         state.replicasOf(europe).forEach(replica -> loads.put(replica.node(), 1.0));
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0), Map.of(), loads, Map.of(), Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.5)), loads, Map.of(), Map.of());
         Move split = new MovePlanner(survey, 0)
-                .reslice(state.catalog().queries().getFirst(), europe, 4, "hot", MovePlanner.Hosts.WITH_ROOM);
+                .reslice(state.catalog().queries().getFirst(), europe, 4, "overloaded", false);
         assertThat(split.joiners()).hasSize(8);
     }
 
@@ -152,9 +156,63 @@ class PlacementTest {
         rig.await("a move", 180, () -> !rig.serving(stage).containsAll(together));
     }
 
+    @Test
+    void aDeclaredPeakGivesItsQueriesSlicesFromTheStart() {
+        ClusterState state = first(
+                Maps.topology(31, 3, 5),
+                "stream:pings regional:q global:g regional:other",
+                new ClusterFile.Peak(10_000_000, List.of("q", "g")));
+        assertThat(state.catalog().placement().ranges(1, 1, "europe")).hasSize(5);
+        assertThat(state.catalog().placement().ranges(1, 1, "asia")).hasSize(4);
+        assertThat(state.catalog().placement().ranges(2, 2, "")).hasSize(5);
+        assertThat(state.catalog().placement().ranges(3, 1, "europe")).hasSize(1);
+        assertThat(state.catalog().placement().ofZone(1, 1, "europe"))
+                .extracting(replica -> replica.node().name())
+                .hasSize(10)
+                .doesNotHaveDuplicates()
+                .allMatch(node -> node.startsWith("europe"));
+    }
+
+    @Test
+    void aPeakMustNameQueriesThatExist() {
+        var peak = new ClusterFile.Peak(1e6, List.of("typo"));
+        assertThatThrownBy(() -> first(Maps.topology(5, 3, 2), "stream:pings regional:q", peak))
+                .hasMessageContaining("`peak` names typo");
+    }
+
+    @Test
+    void stagesKeepOffMembersThatAlsoServeConsolesWhereOtherSitesAreNear() {
+        ClusterState state =
+                first(Maps.topology(120, 3, 12), Plans.LANTERNET, new ClusterFile.Peak(2e7, List.of("anomalies")));
+        assertThat(state.catalog().replicas())
+                .filteredOn(replica -> replica.partition().slices() > 1)
+                .hasSize(80)
+                .noneMatch(replica -> state.topology().siteOf(replica.node()).consoles());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "400, false"})
+    void aMoveMustGainMoreTheMoreStateItCarries(double megabytes, boolean moves) {
+        ClusterState state = first(Maps.topology(15, 3, 6), "stream:pings regional:q");
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        var loads = Map.of(state.replicasOf(europe).getFirst().node(), 0.65);
+        var demands = Map.of(europe, new Demand(0.1, 0, megabytes, 0));
+        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of());
+        assertThat(new MovePlanner(survey, 0).improvements()).hasSize(moves ? 1 : 0);
+    }
+
+    private static Demand work(double cores) {
+        return new Demand(cores, 0, 0, 0);
+    }
+
     private static ClusterState first(Topology topology, String sql) {
+        return first(topology, sql, ClusterFile.Peak.NONE);
+    }
+
+    private static ClusterState first(Topology topology, String sql, ClusterFile.Peak peak) {
         List<NodeId> members = Members.founding(topology);
-        return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst(), 0)
+        return InitialCatalog.plan(
+                        ClusterFile.of(topology, new byte[32], sql, peak), new Plans(), members.getFirst(), 0)
                 .build(members, members.getFirst(), 1);
     }
 

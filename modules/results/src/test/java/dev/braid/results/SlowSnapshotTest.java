@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,27 @@ class SlowSnapshotTest {
     @ValueSource(longs = {1, 2, 3})
     void andSoIsAReplacement(long seed) {
         join(seed, Map.of("a2-3", slice(0, 1)));
+    }
+
+    @Test
+    void aNewSliceWhoseDonorDiesTakesTheOthersStateAndReplaysNothing() {
+        var rig = new Rig(1);
+        rig.knobs.values().forEach(knobs -> knobs.stateBytes = 30 << 20);
+        rig.world
+                .network()
+                .change(
+                        machine -> DONORS.contains(machine.name()),
+                        machine -> machine.name().equals("a2-3"),
+                        path -> path.delayNanos = 140_000_000);
+        rig.start(60).run(70);
+        rig.place(slice(0, 2), "a2-3", false);
+        rig.publish();
+        rig.run(3);
+        assertThat(rig.knobs.get("a2-3").restores).isZero();
+        rig.world.machine("a2-1").kill();
+        rig.run(40);
+        assertThat(rig.knobs.get("a2-3").freshStarts).isZero();
+        assertThat(rig.report("a2-3", slice(0, 2)).caughtUp()).isTrue();
     }
 
     private void join(long seed, Map<String, Partition> joiners) {

@@ -68,6 +68,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     private final Deliveries deliveries = new Deliveries();
     private final List<SimulatedSource> sources = new ArrayList<>();
     private final List<Console> consoles = new ArrayList<>();
+    private ClusterFile.Peak peak = ClusterFile.Peak.NONE;
     private SimulatedCluster cluster;
     private World world;
 
@@ -78,6 +79,23 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         raiseLoad(600);
         await(() -> slices() > 1, 25);
         assertCarriesOn();
+    }
+
+    @Test
+    void aDeclaredPeakIsMetWithNoSplitAndNoLateWindowThroughACrash() {
+        peak = new ClusterFile.Peak(8_000_000, List.of("costly"));
+        start(1, BY_TARGET.formatted(20));
+        int declared = slices();
+        long from = Windows.of(world.millis());
+        raiseLoad(600);
+        world.runFor(Duration.ofSeconds(5));
+        cluster.catalog().replicas().stream()
+                .filter(replica -> replica.partition().slices() > 1)
+                .limit(1)
+                .forEach(replica -> cluster.machine(replica.node()).kill());
+        assertCarriesOn();
+        assertThat(slices()).isEqualTo(declared);
+        assertThat(deliveries.lateFrom(from)).isEmpty();
     }
 
     @Test
@@ -335,7 +353,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
 
     private void start(long seed, String costly, int sites, long heapBytes) {
         world = new World(seed);
-        var file = ClusterFile.of(DrawnGeography.draw(sites, world.forkRandom()), new byte[32], STREAMS + costly);
+        var file = ClusterFile.of(DrawnGeography.draw(sites, world.forkRandom()), new byte[32], STREAMS + costly, peak);
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
         cluster.heapBytes = heapBytes;
         world.machines().forEach(Machine::start);

@@ -54,6 +54,8 @@ final class Diagnosis {
     /** What each neighbour of a dead node says, when the death has been named once already. */
     private static final List<String> ECHOES_OF_AN_ABSENCE = List.of("node-unreachable", "ingest-member-down");
 
+    private static final List<String> SIGNS_OF_OVERLOAD = List.of("site-late", "stage-behind", "consoles-behind");
+
     /** A warning, and the queries whose windows it holds up. */
     record Problem(Warning warning, List<String> holdsUp) {}
 
@@ -100,6 +102,7 @@ final class Diagnosis {
             state.topology().sites().forEach(this::unfinishedReseating);
             if (state.catalog().spansMachines()) state.topology().trios().forEach(this::sharedMachine);
             state.draining().forEach(this::unfinishedDrain);
+            shortages();
         } else
             add(
                     "no-placer",
@@ -118,6 +121,21 @@ final class Diagnosis {
                     "When it is back, run `braid site resume " + site + "`");
         nodeWarnings();
         return problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS));
+    }
+
+    /** A machine may be full of other programs' work, which is no problem while every query keeps up. */
+    private void shortages() {
+        if (running.stream().anyMatch(query -> query.pausedBecause() != null)
+                || problems.stream()
+                        .anyMatch(problem ->
+                                SIGNS_OF_OVERLOAD.contains(problem.warning().code())))
+            problems.addAll(
+                    0,
+                    new Shortages(state, view)
+                            .warnings().stream()
+                                    .limit(MOST_OF_A_KIND)
+                                    .map(warning -> new Problem(warning, List.of()))
+                                    .toList());
     }
 
     private void unfinishedSuspension(String site) {

@@ -21,7 +21,6 @@ import dev.braid.control.lifecycle.PlannedScript;
 import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.lifecycle.Reruns;
 import dev.braid.control.lifecycle.ScriptEditor;
-import dev.braid.control.placer.Sizing;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -242,7 +241,7 @@ final class QueryChanges {
                     List<String> zones = Zones.of(draft.topology, query, stage);
                     if (zone != null && !zones.contains(zone))
                         throw new Refusal(422, "that stage's zones are " + zones);
-                    int most = Math.max(1, Sizing.mostSlices(context.state()));
+                    int most = SliceOrder.most(context.state().topology());
                     if (slices < 1 || slices > most)
                         throw new Refusal(422, "`slices` must be from 1 to " + most + " in this cluster");
                     draft.sliceOrders.removeIf(order -> order.query().equals(query.name())

@@ -13,7 +13,6 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
-import dev.braid.control.placer.Sizing;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +100,10 @@ final class Restore {
                     ApiJson.text(saved, "query"),
                     Math.max(0, saved.path("stage").asInt()),
                     saved.path("zone").textValue(),
-                    Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(context.state()))));
+                    Math.clamp(
+                            saved.path("slices").asInt(),
+                            1,
+                            SliceOrder.most(context.state().topology())));
             if (isNew(order.query(), restored)) draft.sliceOrders.add(order);
         }
     }

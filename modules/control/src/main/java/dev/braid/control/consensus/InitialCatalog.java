@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
@@ -90,6 +91,10 @@ public final class InitialCatalog {
             Query query = draft.newVersion(fused.name(), fused.sql(), fused.plan(), first, first);
             draft.sharedJobs.add(new SharedJob(query.with(fused.priority()), job.members(), job.served()));
         }
+        for (Query query : draft.queries)
+            if (file.peak().queries().contains(query.name()))
+                draft.sliceOrders.addAll(
+                        SliceOrder.forPeak(file.topology(), query, file.peak().rowsPerSecond()));
         draft.replicas.addAll(replicas);
         return draft.toState();
     }
@@ -145,6 +150,9 @@ public final class InitialCatalog {
                 throw new MalformedException(script.name() + ", " + mistake.getMessage());
             }
         }
+        for (String name : file.peak().queries())
+            if (!queries.containsKey(name))
+                throw new MalformedException("`peak` names " + name + ", but no script in `sql` declares that query");
         if (QueryGraph.problemAmong(plans) instanceof String problem) throw new MalformedException(problem);
         return declarations;
     }

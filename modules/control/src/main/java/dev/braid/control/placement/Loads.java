@@ -17,6 +17,8 @@ final class Loads {
     private static final double PER_TRIO = 0.05;
     /** A site is given several trios because it is hot, which is all that is known before loads have been measured. */
     private static final double PER_TRIO_OF_SEVERAL = 0.4;
+    /** Consoles want their node at the moment when a stage does. A member that serves them too is among the busiest nodes. */
+    private static final double PER_TRIO_WITH_CONSOLES = 0.25;
     /** Measured ingest counts in whole steps, so that its noise moves nothing. */
     private static final double INGEST_STEP = 0.2;
 
@@ -31,11 +33,10 @@ final class Loads {
     /** Stages on one node end their windows together, so two stateful ones cost each other about 15 ms. */
     private static final double SHARING_MILLIS = 250;
 
-    /** Stages may have half of a node's time, so one that would fill that share makes the node half busy. */
-    private static final double BUSY_PER_WEIGHT = 0.5;
-
     /** Replicas leave an overloaded node only for one that stays below this, so none comes back. */
     private static final double ROOMY = 0.65;
+
+    private static final double FULL = 0.9, HEAVY = 0.05;
 
     /** Queries may have half of a heap, and a window's tables and the site stages need theirs beside the states. */
     private static final double ROOMY_SHARE_OF_HEAP = 0.3;
@@ -47,6 +48,9 @@ final class Loads {
     private static final double SMALL_STATE = 0.1;
 
     private static final double OVERFULL_MILLIS = 2000;
+
+    /** A full heap pauses a stage, so a state of a twentieth of a heap would rather leave its region than go there. */
+    private static final double MILLIS_PER_HEAP_LACKED = 20 * NodeChooser.OUTSIDE_ITS_REGION;
 
     /** One failure only breaks ties, so that it is not followed by a round of moves. */
     private static final double FIRST_FAILURE_MILLIS = 5;
@@ -65,8 +69,7 @@ final class Loads {
     /** By region, about how many streams a final replica there has, in and out. */
     private final Map<String, Integer> streamsOfAFinal = new HashMap<>();
 
-    private final Map<Partition, Double> measured;
-    private final Map<Partition, Double> heapShares;
+    private final Map<Partition, Demand> demands;
     private final Map<NodeId, Double> heapsUsed = new HashMap<>();
 
     /** By the weights of what is placed there. */
@@ -77,8 +80,7 @@ final class Loads {
 
     Loads(PlacementInput facts) {
         this.facts = facts;
-        measured = new HashMap<>(facts.weights());
-        heapShares = new HashMap<>(facts.heapShares());
+        demands = new HashMap<>(facts.demands());
         busy = new HashMap<>(facts.loads());
         Topology topology = facts.state().topology();
         for (String region : topology.regions())
@@ -88,10 +90,15 @@ final class Loads {
                 streamsOfAFinal.merge(site.region(), site.nodes().size(), Integer::sum);
         for (Replica replica : facts.state().catalog().replicas())
             if (replica.serving()) discount(replica.node(), replica.partition());
-        for (Site site : facts.state().topology().sites())
+        for (Site site : topology.sites()) {
+            double guess = site.trios().size() > 1
+                    ? PER_TRIO_OF_SEVERAL
+                    : site.consoles() && hasSitesWithoutConsoles(topology, site.region())
+                            ? PER_TRIO_WITH_CONSOLES
+                            : PER_TRIO;
             for (Trio trio : site.trios())
-                for (NodeId member : trio.members())
-                    crowding.merge(member, site.trios().size() > 1 ? PER_TRIO_OF_SEVERAL : PER_TRIO, Double::sum);
+                for (NodeId member : trio.members()) crowding.merge(member, guess, Double::sum);
+        }
         // What is left of a trio member's load without its replicas is ingest, which a stage there would slow.
         crowding.replaceAll((member, guess) ->
                 Math.max(guess, INGEST_STEP * Math.floor(busy.getOrDefault(member, 0.0) / INGEST_STEP)));
@@ -102,20 +109,31 @@ final class Loads {
                 Double::sum);
     }
 
+    /** Enough of them for a pair of twins. */
+    private static boolean hasSitesWithoutConsoles(Topology topology, String region) {
+        return topology.sites().stream()
+                        .filter(site -> !site.consoles() && site.region().equals(region))
+                        .count()
+                >= 2;
+    }
+
     /** Takes a running replica out of its node's reported load, so that adding it doesn't count it twice. */
     private void discount(NodeId node, Partition partition) {
         busy.merge(node, -busyOf(node, partition), Double::sum);
     }
 
-    /** Gives a new slice its share of what the old ones that have its keys weigh. */
+    /** Gives a new slice its share of what the old ones that have its keys need. One with nothing to measure has outgrown its node. */
     void expect(Partition slice, List<Partition> olds) {
-        measured.remove(slice);
-        heapShares.remove(slice);
-        for (Partition old : olds) {
-            double share = Math.min(1, (double) old.slices() / slice.slices());
-            if (measured.get(old) instanceof Double weight) measured.merge(slice, weight * share, Double::sum);
-            heapShares.merge(slice, heapShareOf(old) * share, Double::sum);
-        }
+        Demand sum = Demand.NONE;
+        for (Partition old : olds)
+            sum = sum.plus(
+                    Math.min(1, (double) old.slices() / slice.slices()),
+                    demands.getOrDefault(old, new Demand(0, Demand.CAPACITY, 0, 0)));
+        demands.put(slice, sum);
+    }
+
+    Demand demandOf(Partition partition) {
+        return demands.getOrDefault(partition, Demand.NONE);
     }
 
     void add(NodeId node, Query query, Partition partition) {
@@ -133,19 +151,33 @@ final class Loads {
     }
 
     boolean hasRoom(NodeId node, Partition partition) {
-        return busy.getOrDefault(node, 0.0) + busyOf(node, partition) <= ROOMY && hasHeap(node, partition);
+        return staysBelow(ROOMY, node, partition);
     }
 
-    /** Whether a whole core would still be idle, on a node that is not overloaded. */
-    boolean hasIdleCore(NodeId node, Partition partition) {
-        double after = busy.getOrDefault(node, 0.0) + busyOf(node, partition);
-        return after <= Math.min(PlacementInput.OVERLOADED, 1 - 1.0 / facts.coresOf(node)) && hasHeap(node, partition);
+    /** Whether it has room, or would keep a whole core idle, or would be no busier than each of some others is now. */
+    boolean hasACore(NodeId node, Partition partition, List<NodeId> others) {
+        double idleCore = Math.min(1 - 1.0 / facts.coresOf(node), PlacementInput.OVERLOADED);
+        double theirs = others.stream()
+                .mapToDouble(other -> facts.loads().getOrDefault(other, 0.0))
+                .min()
+                .orElse(0);
+        return staysBelow(Math.clamp(Math.max(idleCore, theirs), ROOMY, FULL), node, partition);
+    }
+
+    /** Whether the node would have next to no time left, and this replica would be a good part of the reason. */
+    boolean wouldFill(NodeId node, Partition partition) {
+        double added = busyOf(node, partition);
+        return added >= HEAVY && busy.getOrDefault(node, 0.0) + added > FULL;
+    }
+
+    private boolean staysBelow(double load, NodeId node, Partition partition) {
+        return busy.getOrDefault(node, 0.0) + busyOf(node, partition) <= load && hasHeap(node, partition);
     }
 
     /** How many slices like this a node can run at once. Those with much state each want a heap of their own. */
     int slicesAtOnce(NodeId node, Query query, Partition slice) {
         return stateWeightOf(query, slice) < SMALL_STATE
-                ? Math.max(1, (int) (BUSY_PER_WEIGHT * facts.coresOf(node)))
+                ? Math.max(1, (int) (Demand.CAPACITY * facts.coresOf(node)))
                 : 1;
     }
 
@@ -154,13 +186,6 @@ final class Loads {
         double used = heapsUsed.getOrDefault(node, 0.0);
         double share = heapShareOf(partition);
         return share == 0 || used < EMPTY_SHARE_OF_HEAP || used + share <= ROOMY_SHARE_OF_HEAP;
-    }
-
-    /** Whether a node would still be clearly less busy than each of some others is now. */
-    boolean wouldRelieve(NodeId node, Partition partition, List<NodeId> others) {
-        double after = busy.getOrDefault(node, 0.0) + busyOf(node, partition) + PlacementInput.LOAD_NOISE;
-        return hasHeap(node, partition)
-                && others.stream().allMatch(other -> after < facts.loads().getOrDefault(other, 0.0));
     }
 
     boolean isNoBusier(NodeId node, NodeId than) {
@@ -178,13 +203,14 @@ final class Loads {
                 * Math.max(
                         load + share - 1,
                         (busy.getOrDefault(node, 0.0) + busyOf(node, partition) - PlacementInput.OVERLOADED)
-                                / BUSY_PER_WEIGHT);
+                                / Demand.CAPACITY);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         int added = streamsOf(node, query, partition);
         int excessStreams = added == 0 ? 0 : Math.max(0, streams.getOrDefault(node, 0) + added - ROOMY_STREAMS);
         return SHARING_MILLIS * load * share
                 + MILLIS_PER_EXCESS_STREAM * excessStreams
                 + OVERFULL_MILLIS * (hasHeap(node, partition) ? Math.clamp(excess, 0, weight) : weight)
+                + (hasHeap(node, partition) ? 0 : MILLIS_PER_HEAP_LACKED * heapShareOf(partition))
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)
                 + FAILURE_MILLIS * Math.max(0, failures - 1);
     }
@@ -197,7 +223,7 @@ final class Loads {
 
     /** A state that has not been measured may be large: it is new, or has outgrown its heap. */
     private double stateWeightOf(Query query, Partition partition) {
-        if (measured.containsKey(partition)) return heapShareOf(partition) / PlacementInput.CAPACITY_SHARE_OF_HEAP;
+        if (demands.containsKey(partition)) return heapShareOf(partition) / Demand.CAPACITY;
         return weightOf(query, partition);
     }
 
@@ -207,8 +233,7 @@ final class Loads {
         double guess = stage.scope() == Stage.Scope.FINAL
                 ? FINAL_STAGE
                 : stage.historyWindows() > 0 ? STATEFUL_STAGE : STATELESS_STAGE;
-        Double weight = measured.get(partition);
-        return weight == null ? guess : Math.max(guess / 2, weight);
+        return demands.get(partition) instanceof Demand demand ? Math.max(guess / 2, demand.weight()) : guess;
     }
 
     private int streamsOf(NodeId node, Query query, Partition partition) {
@@ -219,10 +244,10 @@ final class Loads {
     }
 
     private double heapShareOf(Partition partition) {
-        return heapShares.getOrDefault(partition, 0.0);
+        return demandOf(partition).heapShare();
     }
 
     private double busyOf(NodeId node, Partition partition) {
-        return BUSY_PER_WEIGHT * measured.getOrDefault(partition, 0.0) / facts.coresOf(node);
+        return Demand.CAPACITY * demandOf(partition).weight() / facts.coresOf(node);
     }
 }

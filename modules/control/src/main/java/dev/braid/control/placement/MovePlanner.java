@@ -24,19 +24,11 @@ public final class MovePlanner {
 
     private static final double LEAST_GAIN_SHARE = 0.03;
 
+    /** A joiner fetches the state, and while it catches up its producers send its input once more. */
+    private static final double MILLIS_PER_MEGABYTE_OF_STATE = 0.25, MILLIS_PER_MEGABYTE_OF_INPUT = 20;
+
     /** A move, and by how much it would cut the cost of its slot. */
     public record Improvement(Move move, double gainMillis) {}
-
-    /** Which nodes new slices may go to. */
-    public enum Hosts {
-        /** Or that would still be clearly less busy than those of the old slices. */
-        WITH_ROOM,
-        /** However busy, and if possible with heap to spare and one slice each. */
-        WITH_HEAP,
-        /** With room, or else no busier than those of the old slices. */
-        NO_BUSIER,
-        ANY
-    }
 
     private final PlacementInput facts;
     private final long nowMillis;
@@ -191,7 +183,11 @@ public final class MovePlanner {
                 List<NodeId> present = layout.takeOut(slot);
                 var chooser = new NodeChooser(layout, slot, present);
                 NodeChooser.Choice best = chooser.chooseWithRoom(List.of());
-                double gain = chooser.costOfPresent() - best.costMillis();
+                Demand demand = layout.loads().demandOf(slot.partition());
+                double gain = chooser.costOfPresent()
+                        - best.costMillis()
+                        - MILLIS_PER_MEGABYTE_OF_STATE * demand.stateMegabytes()
+                        - MILLIS_PER_MEGABYTE_OF_INPUT * demand.inputMegabytes();
                 boolean worthIt = best.nodes().size() == slot.copies()
                         && gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
                 String reason = "it costs " + Math.round(gain) + " ms less there";
@@ -228,7 +224,7 @@ public final class MovePlanner {
      * Gives a range of a zone's keys to so many new slices, or to half as many if only those fit. With one, the slices that it has are
      * merged. Null if nothing fits.
      */
-    public @Nullable Move reslice(Query query, Partition keys, int parts, String reason, Hosts hosts) {
+    public @Nullable Move reslice(Query query, Partition keys, int parts, String reason, boolean needsRoom) {
         List<Partition> olds = layout.slicesOf(keys.query(), keys.stage(), keys.zone()).stream()
                 .filter(keys::overlaps)
                 .toList();
@@ -241,16 +237,10 @@ public final class MovePlanner {
             layout.loads().expect(partition, olds);
             Slot slot = layout.slotsOf(query, partition).getFirst();
             var chooser = new NodeChooser(layout, slot, List.of());
-            List<NodeId> chosen = (switch (hosts) {
-                        case WITH_ROOM -> chooser.chooseToRelieve(oldNodes);
-                        case NO_BUSIER -> chooser.chooseInPlaceOf(List.of(), oldNodes);
-                        case WITH_HEAP -> chooser.chooseWithHeap();
-                        case ANY -> chooser.choose(List.of());
-                    })
-                    .nodes();
+            List<NodeId> chosen = (needsRoom ? chooser.chooseToRelieve(oldNodes) : chooser.choose(List.of())).nodes();
             if (chosen.size() < slot.copies()) {
                 placed.forEach(layout::takeOut);
-                return parts / 2 > 1 ? reslice(query, keys, parts / 2, reason, hosts) : null;
+                return parts / 2 > 1 ? reslice(query, keys, parts / 2, reason, needsRoom) : null;
             }
             placed.add(slot);
             layout.add(query, partition, chosen);

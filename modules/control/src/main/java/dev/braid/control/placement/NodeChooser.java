@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Finds the best nodes for one slot, with all else as it stands. Costs are in milliseconds: the delay at the worst
@@ -21,16 +20,24 @@ final class NodeChooser {
     private static final double WORST_HEALTHY = 0.8;
     private static final double WORST_AFTER_FAILURE = 0.17;
     private static final double MEAN_HEALTHY = 0.03;
-    private static final double PER_MILLI_OF_INPUT = 0.02;
-    private static final double OUTSIDE_ITS_REGION = 120;
+
+    /** Input takes up the network for as far as it travels. A large frame also comes half from each twin, so it waits for both. */
+    private static final double PER_MILLI_OF_INPUT = 0.02, PER_MILLI_OF_A_MEGABYTE = 0.3;
+
+    /** More than any slowness costs. A region's input would cross an ocean for each twin, so a slow stage at home is better. */
+    static final double OUTSIDE_ITS_REGION = 10_000;
+
+    /** A node that has no time left delays its site's seals too. So then one twin of a heavy stage may leave, but never both. */
+    private static final double ON_A_FULL_NODE = 1.1 * OUTSIDE_ITS_REGION, BOTH_OUTSIDE = 0.5 * OUTSIDE_ITS_REGION;
+
     /** A query that avoids a site's rows should also outlive that site's loss. */
-    private static final double AT_AN_AVOIDED_SITE = 150;
+    private static final double AT_AN_AVOIDED_SITE = 1.75 * OUTSIDE_ITS_REGION;
 
     /** The loss of one site would hold up every final replica until a repair. */
-    private static final double STARVING_THE_FINALS = 300;
+    private static final double STARVING_THE_FINALS = 3 * OUTSIDE_ITS_REGION;
 
-    /** No gain in delay or load makes up for a node whose crash would hold windows until a repair. */
-    private static final double ON_A_WEAK_POINT = 100_000;
+    /** Nothing makes up for a node whose crash would hold windows until a repair. */
+    private static final double ON_A_WEAK_POINT = 100 * OUTSIDE_ITS_REGION;
 
     /** How many nodes of each site are tried when its least loaded one would be a weak point. */
     private static final int MOST_TRIED_AT_A_SITE = 4;
@@ -66,7 +73,13 @@ final class NodeChooser {
     record Choice(List<NodeId> nodes, double costMillis) {}
 
     private record Candidate(
-            NodeId node, Site site, double[] throughMillis, int consoleUnserved, double ownMillis, double bonus) {}
+            NodeId node,
+            Site site,
+            boolean abroad,
+            double[] throughMillis,
+            int consoleUnserved,
+            double ownMillis,
+            double bonus) {}
 
     private final WorkingPlacement layout;
     private final Slot slot;
@@ -131,32 +144,31 @@ final class NodeChooser {
                         && leaving.stream().anyMatch(left -> loads.isNoBusier(node, left)));
     }
 
-    /** For a slice of a state that has grown too large. Two on one node would leave that as full as the old one. */
-    Choice chooseWithHeap() {
-        Predicate<NodeId> fits = node -> layout.loads().hasHeap(node, slot.partition());
-        // The first may have to share a node with a final replica, which is cheap, or leave the region, which is not.
-        return Stream.of(
-                        chooseAmong(List.of(), fits.and(node -> !otherSlices.contains(node))),
-                        chooseAmong(List.of(), fits))
-                .filter(choice -> choice.nodes().size() == slot.copies())
-                .min(Comparator.comparingDouble(Choice::costMillis))
-                .orElseGet(() -> choose(List.of()));
+    /** For a new slice of what was too much for one core of these nodes. */
+    Choice chooseToRelieve(List<NodeId> old) {
+        return chooseAmong(List.of(), node -> layout.loads().hasACore(node, slot.partition(), old));
     }
 
+    /** None, rather than nodes that are abroad only because those at home are busy. */
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
-        return choose(
+        Choice choice = choose(
                 kept,
                 node -> present.contains(node) || (fits.test(node) && slicesOnItsCore(node) < MOST_SLICES_ON_A_CORE));
+        return abroad(choice) > 0 && abroad(choice) > abroad(choose(kept))
+                ? new Choice(kept, Double.MAX_VALUE)
+                : choice;
     }
 
-    /** For a slice of what runs on these nodes. It was too much for one core, so an idle core is all that it needs. */
-    Choice chooseToRelieve(List<NodeId> old) {
-        Loads loads = layout.loads();
-        Choice roomy = chooseAmong(
-                List.of(), node -> loads.hasRoom(node, slot.partition()) || loads.hasIdleCore(node, slot.partition()));
-        return roomy.nodes().size() == slot.copies()
-                ? roomy
-                : chooseAmong(List.of(), node -> loads.wouldRelieve(node, slot.partition(), old));
+    private long abroad(Choice choice) {
+        return choice.nodes().stream().filter(this::isAbroad).count();
+    }
+
+    private boolean isAbroad(NodeId node) {
+        return slot.stage().scope() == Stage.Scope.REGION
+                && !layout.topology()
+                        .siteOf(node)
+                        .region()
+                        .equals(slot.partition().zone());
     }
 
     Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
@@ -209,8 +221,8 @@ final class NodeChooser {
                         && allowed.test(node.id())) usable.add(node.id());
             // A lone site has to hold both twins, so it can't spare any node.
             if (!wide && !layout.hasOneSite()) {
-                if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
-                if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
+                spare(usable, neighbours);
+                spare(usable, otherInputs);
             }
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
@@ -227,20 +239,29 @@ final class NodeChooser {
         return candidates;
     }
 
-    /** A region with sites enough keeps its own stages, which also spares the search most of the world. */
+    /** Does without some of a site's nodes, if another has a heap and a core for it. */
+    private void spare(List<NodeId> usable, Set<NodeId> some) {
+        if (usable.stream()
+                .anyMatch(node -> !some.contains(node)
+                        && slicesOnItsCore(node) == 0
+                        && layout.loads().hasHeap(node, slot.partition()))) usable.removeAll(some);
+    }
+
+    /** A region with heaps at sites enough needs no others, which spares the search most of the world. */
     private List<List<NodeId>> atHome(List<List<NodeId>> usableBySite) {
-        if (slot.stage().scope() != Stage.Scope.REGION) return usableBySite;
-        var home = new ArrayList<>(usableBySite);
-        home.removeIf(nodes -> !layout.topology()
-                .siteOf(nodes.getFirst())
-                .region()
-                .equals(slot.partition().zone()));
-        return home.size() >= 3 ? home : usableBySite;
+        List<List<NodeId>> home = usableBySite.stream()
+                .filter(nodes -> !isAbroad(nodes.getFirst()))
+                .toList();
+        long withHeap = home.stream()
+                .filter(nodes -> nodes.stream().anyMatch(node -> layout.loads().hasHeap(node, slot.partition())))
+                .count();
+        return withHeap >= 3 ? home : usableBySite;
     }
 
     private double loadMillis(NodeId node) {
         int fellows = fellowFinals.getOrDefault(node, 0);
         return layout.loads().costMillis(node, slot.query(), slot.partition(), fellows)
+                + (layout.loads().wouldFill(node, slot.partition()) ? ON_A_FULL_NODE : 0)
                 + (fellows > 0 ? BESIDE_ITS_JOBS_FINALS : 0)
                 + (busyInput.makers().contains(node) ? BESIDE_ITS_INPUT : 0)
                 + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0)
@@ -255,10 +276,12 @@ final class NodeChooser {
     private Candidate candidate(NodeId node) {
         Site site = layout.topology().siteOf(node);
         int index = layout.delays().indexOf(site.name());
-        double own = loadMillis(node) + PER_MILLI_OF_INPUT * paths.meanInputMillis(slot.partition(), index);
+        double megabytes = Math.min(1, layout.loads().demandOf(slot.partition()).inputMegabytes());
+        double own = loadMillis(node)
+                + (PER_MILLI_OF_INPUT + PER_MILLI_OF_A_MEGABYTE * megabytes)
+                        * paths.meanInputMillis(slot.partition(), index)
+                + (isAbroad(node) ? OUTSIDE_ITS_REGION : 0);
         Stage.Scope scope = slot.stage().scope();
-        if (scope == Stage.Scope.REGION
-                && !site.region().equals(slot.partition().zone())) own += OUTSIDE_ITS_REGION;
         if (scope != Stage.Scope.FINAL
                 && !site.trios().isEmpty()
                 && !slot.query().trios().contains(site.trios().getFirst().name())) own += AT_AN_AVOIDED_SITE;
@@ -266,6 +289,7 @@ final class NodeChooser {
         return new Candidate(
                 node,
                 site,
+                isAbroad(node),
                 paths.through(slot.partition(), index),
                 paths.consoleUnserved(slot.partition(), index),
                 own,
@@ -290,6 +314,7 @@ final class NodeChooser {
                 + MEAN_HEALTHY * sumHealthy / slot.consoles().length
                 + one.ownMillis()
                 + other.ownMillis()
+                + (one.abroad() && other.abroad() ? BOTH_OUTSIDE : 0)
                 + (slot.copies() == 1 ? 0 : closeness(one, other));
     }
 

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What placement goes by. Immutable, so that it can leave the loop.
  *
  * @param conditions nodes that are not listed are sound
- * @param weights the measured share of a one-core node that each partition takes, where known
- * @param heapShares the measured share of a heap that each partition's state takes, where known
+ * @param demands what each partition needs, where known
  * @param loads how busy each node is, from 0 to 1, where known
  * @param machines a number that is equal for the nodes on one machine, where known
  * @param cores how many each node has to itself, where known
@@ -20,16 +19,12 @@ public record PlacementInput(
         ClusterState state,
         Delays.Measured delays,
         Map<NodeId, Condition> conditions,
-        Map<Partition, Double> weights,
-        Map<Partition, Double> heapShares,
+        Map<Partition, Demand> demands,
         Map<NodeId, Double> loads,
         Map<NodeId, Long> machines,
         Map<NodeId, Integer> cores) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
-
-    /** Queries may have this much of a heap. */
-    public static final double CAPACITY_SHARE_OF_HEAP = 0.5;
 
     /** Loads that differ by less are alike. */
     public static final double LOAD_NOISE = 0.1;
@@ -56,12 +51,11 @@ public record PlacementInput(
 
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, weights, heapShares, loads, machines, cores);
+        return new PlacementInput(other, delays, conditions, demands, loads, machines, cores);
     }
 
     boolean shareAMachine(NodeId one, NodeId other) {

@@ -126,6 +126,7 @@ public final class WorkingPlacement {
         for (Query query : queries) {
             inheritSlices(query);
             inheritSlicesOfTables(query);
+            sliceAsOrdered(query);
             List<Slot> empty = slotsOf(query).stream()
                     .filter(slot -> nodesOf(slot.partition()).isEmpty())
                     .toList();
@@ -179,6 +180,17 @@ public final class WorkingPlacement {
                 if (zone.query() == runner) inherit(new StageZone(query.id(), zone.stage(), zone.zone()), its);
             });
         }
+    }
+
+    private void sliceAsOrdered(Query query) {
+        for (int stage = 0; stage < query.finalStage(); stage++)
+            if (!facts.state().sliceOrders().isEmpty()
+                    && query.plan().stages().get(stage).splittable())
+                for (String zone : Zones.of(topology(), query, stage))
+                    inherit(
+                            new StageZone(query.id(), stage, zone),
+                            KeyRange.ALL.split(
+                                    facts.state().leastSlices(new Partition(query.id(), stage, zone, 0, 1))));
     }
 
     private static boolean isReplacedByItsLike(Query earlier, Query later) {

@@ -82,7 +82,7 @@ final class Migrations {
                 reconciler.ended(move, false);
                 continue;
             }
-            if (awaitsJoiners && !areEnough(move, state, joiner -> mayServe(joiner, move, state, draft))) {
+            if (awaitsJoiners && !areReady(move, state, draft)) {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
             }
@@ -177,7 +177,18 @@ final class Migrations {
                 .anyMatch(replica -> replica.serving() && move.splits(replica.partition()));
     }
 
-    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough.  */
+    /** A joiner that is still behind loses its donors when the move ends, and leaves its twin alone. Only an urgent split is worth that. */
+    private boolean areReady(Move move, ClusterState state, Draft draft) {
+        List<ReplicaId> ready = move.joiners().stream()
+                .filter(joiner -> mayServe(joiner, move, state, draft))
+                .toList();
+        return areEnough(move, state, ready::contains)
+                && (sizing.isUrgent(move)
+                        || move.joiners().stream()
+                                .allMatch(joiner -> ready.contains(joiner) || !fitness.isUsable(joiner.node())));
+    }
+
+    /** A split has many joiners, and a dead node among them must not undo it, so one for each slice is enough. */
     private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
         List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
         return isSplit(move, state)

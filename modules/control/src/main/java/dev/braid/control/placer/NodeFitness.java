@@ -12,6 +12,7 @@ import dev.braid.control.health.Health;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placement.Demand;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -42,9 +43,6 @@ public final class NodeFitness {
 
     private static final double FORGOTTEN_SCORE = 0.05;
     private static final int MOST_MISHAPS = 200;
-
-    /** A node has this much of each core for stages in a window. */
-    private static final double CAPACITY_NANOS = 5e8;
 
     private final Loop loop;
     private final CatalogStore store;
@@ -147,18 +145,17 @@ public final class NodeFitness {
 
     PlacementInput facts() {
         ClusterState state = store.state();
-        var weights = new HashMap<Partition, Double>();
-        var heapShares = new HashMap<Partition, Double>();
+        var demands = new HashMap<Partition, Demand>();
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = view.report(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
             if (node == null || report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
-            double heapShare = (double) report.stateBytes() / (double) node.heapBytes();
-            double weight = Math.max(
-                    (double) report.workNanosPerWindow() / CAPACITY_NANOS,
-                    heapShare / PlacementInput.CAPACITY_SHARE_OF_HEAP);
-            heapShares.merge(replica.partition(), heapShare, Math::max);
-            weights.merge(replica.partition(), Math.min(1, weight), Math::min);
+            var demand = new Demand(
+                    (double) report.workNanosPerWindow() / 1e9,
+                    (double) report.stateBytes() / (double) node.heapBytes(),
+                    (double) report.stateBytes() / 1e6,
+                    (double) report.inputBytesPerWindow() / 1e6);
+            demands.merge(replica.partition(), demand, Demand::withTwin);
         }
         var loads = new HashMap<NodeId, Double>();
         var machines = new HashMap<NodeId, Long>();
@@ -167,14 +164,7 @@ public final class NodeFitness {
             machines.put(node.id(), view.machineOf(node.id()));
         }
         return new PlacementInput(
-                state,
-                view.links().snapshot(),
-                conditions(),
-                weights,
-                heapShares,
-                loads,
-                machines,
-                view.cores(state.topology()));
+                state, view.links().snapshot(), conditions(), demands, loads, machines, view.cores(state.topology()));
     }
 
     /** The failures worth remembering, worst first. */

@@ -183,15 +183,11 @@ final class Reconciler {
         if (state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
         if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
-        return switch (resize.motive()) {
-            case FULL, OVERLOADED, ORDERED -> true;
-            case HOT -> !incidents.wasStrained();
-            case COOL -> incidents.isCalm();
-        };
+        return resize.urgent() || (resize.parts() == 1 ? incidents.isCalm() : !incidents.wasStrained());
     }
 
     private static Need needOf(Sizing.Resize resize) {
-        return resize.motive() == Sizing.Motive.COOL ? Need.OPTIONAL : Need.CAPACITY;
+        return resize.parts() == 1 ? Need.OPTIONAL : Need.CAPACITY;
     }
 
     private static Plan plan(
@@ -201,13 +197,8 @@ final class Reconciler {
         List<ReplicaId> surplus = planner.surplus();
         var resizes = new ArrayList<Needed>();
         for (Sizing.Resize resize : wanted) {
-            MovePlanner.Hosts hosts = switch (resize.motive()) {
-                case FULL -> MovePlanner.Hosts.WITH_HEAP;
-                case ORDERED -> MovePlanner.Hosts.ANY;
-                case HOT -> MovePlanner.Hosts.WITH_ROOM;
-                case OVERLOADED, COOL -> MovePlanner.Hosts.NO_BUSIER;
-            };
-            if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), hosts)
+            boolean needsRoom = !resize.urgent() && resize.parts() > 1;
+            if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), needsRoom)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
         }
         return new Plan(repairs, resizes, planner.rehousings(crowded), planner.reinforcements(), surplus);

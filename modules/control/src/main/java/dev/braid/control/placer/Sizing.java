@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
@@ -21,7 +22,6 @@ import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,53 +34,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which slices to split or merge, one key range at a time, so that each could take twice its load with nothing moved. A slice's
- * <i>heat</i> is its work or size as a share of what leaves that room. One that is hot is split when its turn comes, and neighbours that
- * have long been cool are merged, but never below what an operator has asked for.
+ * Says which slices to split or merge, one key range at a time, so that each could take twice its load with nothing moved. A slice that
+ * stays {@linkplain SliceHeat hot} is split while that makes it cheaper and its region has cores for the parts. Neighbours that have
+ * long been cool are merged, but never below what was declared. See journal/crowded-regions.md.
  */
-public final class Sizing {
-    static final int MOST_SLICES = 64;
+final class Sizing {
+    private static final int MOST_PARTS = 8;
+
     /** A window waits for each stage in turn, so twice this much is already as long as the longest path. */
     private static final double HOT_NANOS = 1e8;
-
-    /** With this much work, a stage is spread over the cores of a large node, while that is still cheap and no window is late. */
-    private static final double WARM_WORK = 0.5;
-
-    /** The others are for the site stages and the other queries, whose windows end at the same moment. */
-    private static final int CORES_PER_SLICE = 2;
 
     /** Queries may have half of a heap, and a window's tables and the site stages need theirs beside twice this. */
     private static final double HOT_SHARE_OF_HEAP = 1.0 / 6;
 
     private static final double HOT_PERCENT_OF_LIMIT = 40;
-    /** Merged slices must stay well below hot. */
-    private static final double MERGED_HEAT = 0.4;
-    /** A replica that needs over a second for each second's window never catches up. */
-    private static final long HOPELESS_WORK_NANOS = Seconds.nanos(1);
 
-    private static final long OVERLOADED_WORK_NANOS = HOPELESS_WORK_NANOS / 2;
+    /** With half a second's work a slice has no time left to catch up in, and with a whole one it never does. */
+    private static final double OVERLOADED_WORK = 5, HOPELESS_WORK = 10;
+
     /** A slice that has given up has no size to measure. It had reached three times its share, and was growing. */
     private static final double OUTGROWN_HEAT = 4;
 
-    private static final int LARGEST_SPLIT_FACTOR = 8;
     private static final long PROBATION_NANOS = Seconds.nanos(600);
 
-    /** In the order of need. */
-    enum Motive {
+    /**
+     * A range of a zone's keys that should run as so many slices. With one, it is a merge.
+     *
+     * @param urgent whether it can't wait for calm, or for nodes with room
+     */
+    record Resize(Query query, Partition keys, int parts, boolean urgent, double heat, String reason) {}
 
-        /** Hot for its state. Waiting for calm or for idle nodes would only let it outgrow its heap. */
-        FULL,
-        /** It has no time left to catch up in, so it would stay behind even when the trouble around it has passed. */
-        OVERLOADED,
-        ORDERED,
-        HOT,
-        COOL
-    }
-
-    /** A range of a zone's keys that should run as so many slices. With one, it is a merge. */
-    record Resize(Query query, Partition keys, int parts, Motive motive, double heat, String reason) {}
-
-    private record Effort(Replicas.Report report, long heapBytes, int cores, boolean awaitsLateInput) {
+    private record Effort(Replicas.Report report, long heapBytes, boolean awaitsLateInput) {
         SliceHeat.Sample sample() {
             double shareOfHeap = (double) report.stateBytes() / (double) heapBytes;
             return new SliceHeat.Sample(
@@ -101,7 +85,10 @@ public final class Sizing {
     private final Loop loop;
     private final ClusterView view;
     private final Map<Long, Long> createdNanos = new HashMap<>();
-    private Map<Partition, SliceHeat> heats = Map.of();
+
+    /** For each serving slice, and each range that it could have been split from. */
+    private final Map<Partition, SliceHeat> heats = new HashMap<>();
+
     private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
     private final Map<ReplicaId, Long> crowdedOut = new LinkedHashMap<>();
     private List<Resize> wanted = List.of();
@@ -132,12 +119,16 @@ public final class Sizing {
                                 .anyMatch(copy::equals));
     }
 
+    boolean isUrgent(Move move) {
+        return wanted.stream().anyMatch(resize -> resize.urgent() && move.splits(resize.keys()));
+    }
+
     /** Those of them that serve, are paused for memory and will not be split, with what they held. */
     Map<ReplicaId, Long> crowdedOut() {
         return crowdedOut;
     }
 
-    /** Call once a second. Also stops a query that no slicing can help, if it is new or is over a limit. */
+    /** Also stops a query that no slicing can help, if it is new or is over a limit. */
     void review(ClusterState state, Draft draft) {
         noteNewQueries(state);
         outgrown = findOutgrown(state);
@@ -146,129 +137,109 @@ public final class Sizing {
         noteHeats(state, efforts);
         var resizes = new LinkedHashMap<Partition, Resize>();
         efforts.forEach((slice, effort) -> {
-            if (forLoad(state, draft, slice, effort) instanceof Resize resize) resizes.put(slice, resize);
+            if (state.findQuery(slice.query()) instanceof Query query
+                    && query.isOpen()
+                    && resize(state, draft, query, slice, efforts) instanceof Resize resize)
+                resizes.put(resize.keys(), resize);
         });
-        for (Partition slice : heats.keySet())
-            if (forOrder(state, slice) instanceof Resize resize) resizes.merge(slice, resize, Sizing::moreNeeded);
         outgrown.forEach((copy, report) -> {
             if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.keys(), resize);
         });
-        Set<StageZone> splitting = resizes.keySet().stream().map(StageZone::of).collect(Collectors.toSet());
-        for (Partition slice : heats.keySet())
-            if (!splitting.contains(StageZone.of(slice)) && forMerge(state, slice) instanceof Resize resize)
-                resizes.put(resize.keys(), resize);
+        Set<StageZone> splitting = resizes.values().stream()
+                .filter(resize -> resize.parts() > 1)
+                .map(resize -> StageZone.of(resize.keys()))
+                .collect(Collectors.toSet());
         wanted = resizes.values().stream()
-                .sorted(Comparator.comparing(Resize::motive).thenComparingDouble(resize -> -resize.heat()))
+                .filter(resize -> resize.parts() > 1 || !splitting.contains(StageZone.of(resize.keys())))
+                .sorted(Comparator.comparing((Resize resize) -> !resize.urgent())
+                        .thenComparingDouble(resize -> -resize.heat()))
                 .toList();
     }
 
-    private static Resize moreNeeded(Resize load, Resize ordered) {
-        Resize larger = load.parts() > ordered.parts() ? load : ordered;
-        Motive motive = Collections.min(List.of(load.motive(), ordered.motive()));
-        return new Resize(larger.query(), larger.keys(), larger.parts(), motive, load.heat(), larger.reason());
-    }
-
     private void noteHeats(ClusterState state, Map<Partition, Effort> efforts) {
-        var serving = new LinkedHashMap<Partition, SliceHeat>();
-        for (Replica replica : state.catalog().replicas())
-            if (replica.serving())
-                serving.computeIfAbsent(
-                        replica.partition(), slice -> heats.containsKey(slice) ? heats.get(slice) : newHeat(slice));
-        heats = serving;
-        efforts.forEach((slice, effort) -> {
-            SliceHeat heat = heatOf(slice);
-            long inputBytes = slicesWithin(state, slice.with(heat.parentKeys()))
-                    .mapToLong(sibling -> efforts.get(sibling) instanceof Effort its
-                            ? its.report().inputBytesPerWindow()
-                            : 0)
-                    .sum();
-            heat.add(effort.sample(), inputBytes);
-        });
+        var sums = new HashMap<Partition, SliceHeat.Sample>();
+        efforts.forEach((slice, effort) ->
+                withAncestors(slice).forEach(keys -> sums.merge(keys, effort.sample(), SliceHeat.Sample::plus)));
+        heats.keySet()
+                .retainAll(state.catalog().replicas().stream()
+                        .flatMap(replica -> withAncestors(replica.partition()))
+                        .collect(Collectors.toSet()));
+        long now = loop.nanos();
+        sums.forEach((keys, sum) ->
+                heats.computeIfAbsent(keys, _ -> new SliceHeat(now)).add(now, sum, efforts.containsKey(keys)));
     }
 
-    private SliceHeat newHeat(Partition slice) {
-        for (KeyRange wider : slice.range().ancestors())
-            if (heats.get(slice.with(wider)) instanceof SliceHeat parent) return new SliceHeat(wider, parent.latest());
-        var heat = new SliceHeat(slice.range(), null);
-        if (slice.slices() > 1)
-            heat.assume(heats.keySet().stream()
-                    .filter(old -> Draft.sameZone(old, slice) && old.overlaps(slice))
-                    .map(old -> heatOf(old).peak())
-                    .reduce(Double::sum)
-                    .orElse(Double.POSITIVE_INFINITY));
-        return heat;
+    private static Stream<Partition> withAncestors(Partition slice) {
+        return Stream.concat(slice.range().ancestors().stream().map(slice::with), Stream.of(slice));
     }
 
-    private SliceHeat heatOf(Partition slice) {
-        return Objects.requireNonNull(heats.get(slice));
+    private SliceHeat heatOf(Partition keys) {
+        return Objects.requireNonNull(heats.get(keys));
     }
 
-    /** The serving slices that have some of these keys. */
-    private static Stream<Partition> slicesWithin(ClusterState state, Partition keys) {
-        return state.catalog().placement().ofZone(keys.query(), keys.stage(), keys.zone()).stream()
-                .filter(replica -> replica.serving() && replica.partition().overlaps(keys))
-                .map(Replica::partition)
-                .distinct();
-    }
-
-    private @Nullable Resize forLoad(ClusterState state, Draft draft, Partition slice, Effort effort) {
-        Query query = state.findQuery(slice.query());
-        if (query == null || !query.isOpen()) return null;
-        SliceHeat history = heatOf(slice);
-        SliceHeat.Sample now = history.latest();
-        double heat = history.lasting();
-        int spread = heat > WARM_WORK && now.work() >= now.size() ? partsForCores(effort.cores(), slice) : 1;
-        if (heat <= 1 && spread == 1) return null;
-        Motive motive = motiveOf(now, heat);
-        // Its producers are then the bottleneck, and more slices would only give them more to do.
-        if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, slice))) return null;
-        int parts = history.mayGainBySplit() ? Math.max(spread, partsFor(heat, slice, mostSlices(state))) : 1;
-        if (parts > 1 && query.plan().stages().get(slice.stage()).splittable())
-            return new Resize(query, slice, parts, motive, heat, effort.describe());
-        if (effort.report().workNanosPerWindow() > HOPELESS_WORK_NANOS && isOnProbation(query))
+    private @Nullable Resize resize(
+            ClusterState state, Draft draft, Query query, Partition slice, Map<Partition, Effort> efforts) {
+        Effort effort = Objects.requireNonNull(efforts.get(slice));
+        boolean splittable = query.plan().stages().get(slice.stage()).splittable();
+        int least = splittable ? state.leastSlices(slice) : 1;
+        SliceHeat.Sample load = heatOf(slice).lasting();
+        boolean isHot = load.heat() > 1 && heatOf(slice).hasSettled();
+        int parts = isHot && splittable ? usefulParts(state, slice, load) : 1;
+        int ordered = Math.ceilDiv(least, slice.slices());
+        if (ordered > 1 && ordered >= parts)
+            return new Resize(query, slice, ordered, true, load.heat(), "an operator asked for " + least + " slices");
+        if (parts > 1) {
+            boolean urgent = ordered > 1 || load.size() > load.work() || load.work() >= OVERLOADED_WORK;
+            // If its input is late, its producers are the bottleneck, and more slices would only give them more to do.
+            return urgent || !(effort.awaitsLateInput() || readsLateTrio(state, query, slice))
+                    ? new Resize(query, slice, parts, urgent, load.heat(), effort.describe())
+                    : null;
+        }
+        if (isHot && load.work() > HOPELESS_WORK && isOnProbation(query))
             Stops.note(
                     state,
                     draft,
                     query.id(),
                     state.describe(slice) + " can't keep up or be split further: " + effort.describe());
-        return null;
+        return slice.range().ancestors().stream()
+                .map(slice::with)
+                .filter(keys -> keys.slices() >= least
+                        && heatOf(keys).hasLongBeenCool()
+                        && isMadeOf(efforts.keySet(), keys, state))
+                .findFirst()
+                .map(keys -> new Resize(query, keys, 1, false, 0, "its slices have long had little to do"))
+                .orElse(null);
     }
 
-    private static Motive motiveOf(SliceHeat.Sample now, double heat) {
-        if (now.size() > now.work()) return Motive.FULL;
-        return heat * HOT_NANOS >= OVERLOADED_WORK_NANOS ? Motive.OVERLOADED : Motive.HOT;
+    private static boolean isMadeOf(Set<Partition> slices, Partition keys, ClusterState state) {
+        return state.catalog().placement().ranges(keys.query(), keys.stage(), keys.zone()).stream()
+                .filter(keys.range()::overlaps)
+                .allMatch(range -> keys.range().contains(range) && slices.contains(keys.with(range)));
     }
 
-    /** As many as one node runs at once, for a stage that is still whole. */
-    private static int partsForCores(int cores, Partition slice) {
-        return slice.slices() > 1
-                ? 1
-                : Math.clamp(Integer.highestOneBit(cores / CORES_PER_SLICE), 1, LARGEST_SPLIT_FACTOR);
+    /** More heaps can be found anywhere. But a region's stage stays at home, and two replicas on each of its cores are all that help. */
+    private int usefulParts(ClusterState state, Partition slice, SliceHeat.Sample load) {
+        for (KeyRange wider : slice.range().ancestors().reversed())
+            if (heatOf(slice.with(wider)).hasBeenOneSlice()) {
+                if (!heatOf(slice.with(wider)).gainedBySplit(heatOf(slice))) return 1;
+                break;
+            }
+        int cores = view.cores(state.topology()).entrySet().stream()
+                .filter(node -> slice.zone().isEmpty()
+                        || state.topology().siteOf(node.getKey()).region().equals(slice.zone()))
+                .mapToInt(Map.Entry::getValue)
+                .sum();
+        int forWork = Math.min(
+                partsFor(load.work(), slice, SliceOrder.most(state.topology())),
+                Integer.highestOneBit(Math.min(cores, SliceOrder.most(state.topology())) / slice.slices()));
+        return Math.max(forWork, partsFor(load.size(), slice, SliceOrder.most(state.topology())));
     }
 
     /** Enough to leave none hot, or fewer if those would be smaller than one of so many slices needs to be. */
     private static int partsFor(double heat, Partition slice, int slices) {
-        int parts = 2;
-        while (parts < heat && parts < LARGEST_SPLIT_FACTOR) parts *= 2;
-        return Math.min(parts, Math.min(Math.ceilDiv(slices, slice.slices()), MOST_SLICES / slice.slices()));
-    }
-
-    /** Into the widest range around the slice that has long been cool. */
-    private @Nullable Resize forMerge(ClusterState state, Partition slice) {
-        if (slice.slices() == 1 || !(state.findQuery(slice.query()) instanceof Query query) || !query.isOpen())
-            return null;
-        if (heatOf(slice).latest().heatForMerge() > MERGED_HEAT) return null;
-        for (KeyRange wider : slice.range().ancestors()) {
-            List<Partition> merged = slicesWithin(state, slice.with(wider)).toList();
-            double heat =
-                    merged.stream().mapToDouble(part -> heatOf(part).peak()).sum();
-            if (heat <= MERGED_HEAT
-                    && wider.slices() >= state.leastSlices(slice)
-                    && merged.stream().allMatch(part -> wider.contains(part.range())))
-                return new Resize(
-                        query, slice.with(wider), 1, Motive.COOL, heat, "its slices have long had little to do");
-        }
-        return null;
+        int parts = 1;
+        while (parts < heat && parts < MOST_PARTS) parts *= 2;
+        return Math.min(parts, Math.min(Math.ceilDiv(slices, slice.slices()), SliceOrder.MOST / slice.slices()));
     }
 
     /** While such a trio works through its backlog, its consumers are busy too, and so don't say that they wait. */
@@ -281,22 +252,6 @@ public final class Sizing {
                 .anyMatch(trio -> !Lag.sealsOnTime(view, trio));
     }
 
-    private static @Nullable Resize forOrder(ClusterState state, Partition slice) {
-        int least = state.leastSlices(slice);
-        return least > slice.slices()
-                        && state.findQuery(slice.query()) instanceof Query query
-                        && query.isOpen()
-                        && query.plan().stages().get(slice.stage()).splittable()
-                ? new Resize(
-                        query,
-                        slice,
-                        Math.ceilDiv(least, slice.slices()),
-                        Motive.ORDERED,
-                        0,
-                        "an operator asked for " + least + " slices")
-                : null;
-    }
-
     /** A new query is not split, since it never fitted and would only fill more heaps. */
     private @Nullable Resize forOutgrown(ClusterState state, Draft draft, ReplicaId copy, Replicas.Report report) {
         Partition slice = copy.partition();
@@ -307,10 +262,13 @@ public final class Sizing {
         // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
         boolean fillsItsNode =
                 view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
-        int parts = partsFor(OUTGROWN_HEAT, slice, isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state));
+        int parts = partsFor(
+                OUTGROWN_HEAT,
+                slice,
+                isProtected && fillsItsNode ? SliceOrder.MOST : SliceOrder.most(state.topology()));
         boolean neverFitted = isOnProbation(query) && !inheritsTable(query, slice.stage());
         if (parts > 1 && query.plan().stages().get(slice.stage()).canBeResliced() && !neverFitted)
-            return new Resize(query, slice, parts, Motive.FULL, OUTGROWN_HEAT, failure.reason());
+            return new Resize(query, slice, parts, true, OUTGROWN_HEAT, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
         boolean isJob = state.catalog().findJob(query.id()) != null;
@@ -333,10 +291,6 @@ public final class Sizing {
                         move.cause() == Move.Cause.REPAIR && move.joiners().contains(copy));
     }
 
-    public static int mostSlices(ClusterState state) {
-        return Math.min(MOST_SLICES, state.topology().nodes().size() / 2);
-    }
-
     /** Whether a query is so new that its cost is its own fault, and not a change in the load. */
     private boolean isOnProbation(Query query) {
         return createdNanos.containsKey(query.id());
@@ -351,7 +305,6 @@ public final class Sizing {
     }
 
     private Map<ReplicaId, Replicas.Report> findOutgrown(ClusterState state) {
-
         var reports = new LinkedHashMap<ReplicaId, Replicas.Report>();
         for (Node node : state.topology().nodes())
             if (view.report(node.id()) instanceof NodeReport report && !isAboutToFreeMemory(state, node.id(), report))
@@ -368,17 +321,9 @@ public final class Sizing {
         return report.replicas().stream().anyMatch(held -> held.stateBytes() > 0 && !placed.contains(held.partition()));
     }
 
-    /** Twins that are equally slow are level with each other too, so one that works for half of the time is late by itself. */
-    private boolean awaitsLateInput(Replica replica, Replicas.Report report) {
-        return report.caughtUp()
-                && report.workNanosPerWindow() < OVERLOADED_WORK_NANOS
-                && view.windowsBehind(ReplicaId.of(replica), report.nextWindow()) > Lag.ON_TIME_WINDOWS;
-    }
-
     /** A slice is as hot as its cooler twin, since one slow machine is another matter. */
     private Map<Partition, Effort> efforts(ClusterState state) {
         var slices = new LinkedHashMap<Partition, Effort>();
-        Map<NodeId, Integer> cores = view.cores(state.topology());
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = replica.serving() ? view.report(replica.node()) : null;
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
@@ -388,8 +333,9 @@ public final class Sizing {
                         new Effort(
                                 report,
                                 node.heapBytes(),
-                                cores.getOrDefault(replica.node(), 1),
-                                awaitsLateInput(replica, report)),
+                                report.caughtUp()
+                                        && view.windowsBehind(ReplicaId.of(replica), report.nextWindow())
+                                                > Lag.ON_TIME_WINDOWS),
                         (a, b) -> a.sample().heat() <= b.sample().heat() ? a : b);
         }
         return slices;

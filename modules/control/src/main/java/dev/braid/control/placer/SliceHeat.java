@@ -1,114 +1,88 @@
 package dev.braid.control.placer;
 
-import dev.braid.operators.plan.KeyRange;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import dev.braid.control.messaging.Seconds;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One slice's work and size, sampled once a second, each as a share of what still leaves room for twice as much. */
+/** What one range of keys has cost lately, as one slice or as several. A heat of 1 just leaves room for twice as much. */
 final class SliceHeat {
-    private static final int KEPT_SECONDS = 300;
-    private static final int LASTING_SECONDS = 10;
+    private static final long LASTING_NANOS = Seconds.nanos(10);
 
     /** New slices run cold code for a while. */
-    private static final int SETTLING_SECONDS = 20;
+    private static final long SETTLING_NANOS = Seconds.nanos(20);
 
-    /** A split in two should leave half. */
-    private static final double MOST_LEFT = 0.8;
+    private static final long COOL_NANOS = Seconds.nanos(300);
 
-    /** New slices' first reports rest on few windows. */
-    private static final int PROVING_SECONDS = 5;
+    /** Merged slices must stay well below hot. Size swings less than CPU time, and slices repeat some of it. */
+    private static final double COOL_WORK = 0.4, COOL_SIZE = 2.0 / 3;
 
-    /** So much more is another load, for which a split is worth trying again. */
-    private static final int ANOTHER_LOAD = 2;
-
-    /** Size swings less than CPU time, and slices repeat some of it, so it needs a smaller margin against splitting again. */
-    private static final double SIZE_IN_A_MERGE = 0.6;
+    /** A split in two should leave half. Twice as much is another load, for which a split is worth trying again. */
+    private static final double MOST_LEFT = 0.8, ANOTHER_LOAD = 2;
 
     /** @param inputBytes of a window */
     record Sample(double work, double size, long inputBytes) {
+        Sample plus(Sample other) {
+            return new Sample(work + other.work, size + other.size, inputBytes + other.inputBytes);
+        }
+
+        Sample least(Sample other) {
+            return new Sample(
+                    Math.min(work, other.work), Math.min(size, other.size), Math.min(inputBytes, other.inputBytes));
+        }
+
         double heat() {
             return Math.max(work, size);
         }
-
-        double heatForMerge() {
-            return Math.max(work, SIZE_IN_A_MERGE * size);
-        }
     }
 
-    private final KeyRange parentKeys;
+    private final TreeMap<Long, Sample> recent = new TreeMap<>();
+    private long slicedNanos;
+    private long warmNanos;
+    private double firstSize = Double.NaN;
+    private @Nullable Sample asOneSlice;
 
-    /** What the slice that it was split from showed last. */
-    private final @Nullable Sample parent;
-
-    private final List<Sample> samples = new ArrayList<>();
-    private Sample latest = new Sample(0, 0, 0);
-    private double peak = Double.POSITIVE_INFINITY;
-    private int lessWorkSeconds;
-    private int smallerSeconds;
-
-    SliceHeat(KeyRange parentKeys, @Nullable Sample parent) {
-        this.parentKeys = parentKeys;
-        this.parent = parent;
+    SliceHeat(long nowNanos) {
+        slicedNanos = warmNanos = nowNanos;
     }
 
-    /** @param parentsInputBytes what its parent's keys bring now, so that growth since the split doesn't hide its gain */
-    void add(Sample sample, long parentsInputBytes) {
-        latest = sample;
-        samples.add(sample);
-        if (samples.size() > KEPT_SECONDS) samples.removeFirst();
-        if (samples.size() == KEPT_SECONDS)
-            peak = samples.stream().mapToDouble(Sample::heatForMerge).max().orElseThrow();
-        if (parent == null) return;
-        double growth = (double) Math.max(1, parentsInputBytes) / (double) Math.max(1, parent.inputBytes());
-        if (sample.work() < MOST_LEFT * parent.work() * growth) lessWorkSeconds++;
-        if (sample.size() < MOST_LEFT * parent.size()) smallerSeconds++;
+    void add(long nowNanos, Sample sample, boolean isOneSlice) {
+        recent.put(nowNanos, sample);
+        recent.headMap(nowNanos - LASTING_NANOS, true).clear();
+        if (sample.work() > COOL_WORK || sample.size() > COOL_SIZE) warmNanos = nowNanos;
+        if (Double.isNaN(firstSize)) firstSize = sample.size();
+        if (isOneSlice) asOneSlice = lasting();
+        else slicedNanos = nowNanos;
     }
 
-    /** Takes the peak of the slices that it was merged from for its past, so that it can soon be merged again. */
-    void assume(double earlierPeak) {
-        if (Double.isFinite(earlierPeak))
-            samples.addAll(Collections.nCopies(KEPT_SECONDS, new Sample(earlierPeak, 0, 0)));
+    /** The least of the last seconds, which no spike is. */
+    Sample lasting() {
+        return recent.values().stream().reduce(Sample::least).orElseThrow();
     }
 
-    /** Its own, if it was not split from another. */
-    KeyRange parentKeys() {
-        return parentKeys;
+    boolean hasSettled() {
+        return recent.lastKey() - slicedNanos >= SETTLING_NANOS;
     }
 
-    Sample latest() {
-        return latest;
+    boolean hasLongBeenCool() {
+        return recent.lastKey() - warmNanos >= COOL_NANOS;
     }
 
-    /** The least heat of the last seconds, or 0 if it is younger. */
-    double least(int seconds) {
-        if (samples.size() < seconds) return 0;
-        return samples.reversed().stream()
-                .limit(seconds)
-                .mapToDouble(Sample::heat)
-                .min()
-                .orElseThrow();
-    }
-
-    /** The heat to size for, which no spike and no cold start is. */
-    double lasting() {
-        return samples.size() < SETTLING_SECONDS ? 0 : least(LASTING_SECONDS);
-    }
-
-    /** The most heat of the last five minutes, as a merge counts it, or infinite if it is younger. */
-    double peak() {
-        return peak;
+    boolean hasBeenOneSlice() {
+        return asOneSlice != null;
     }
 
     /**
-     * False if the split that made it didn't lower what is too much now. One key then has most of the rows, or every slice holds or
-     * does the same, and another split would only load the producers further.
+     * Whether the split that made a part of this range lowered what is too much there now. If not, one key has most of the rows, or
+     * every slice holds or does the same, and another split would only load the producers further.
      */
-    boolean mayGainBySplit() {
-        if (parent == null) return true;
-        boolean lessWork = lessWorkSeconds >= PROVING_SECONDS || latest.work() >= ANOTHER_LOAD * parent.work();
-        boolean smaller = smallerSeconds >= PROVING_SECONDS || latest.size() >= ANOTHER_LOAD * parent.size();
-        return (latest.work() > 1 && lessWork) || (latest.size() > 1 && smaller);
+    boolean gainedBySplit(SliceHeat part) {
+        if (asOneSlice == null) return true;
+        Sample now = part.lasting();
+        double growth = (double) Math.max(1, lasting().inputBytes()) / (double) Math.max(1, asOneSlice.inputBytes());
+        boolean lessWork =
+                now.work() < MOST_LEFT * growth * asOneSlice.work() || now.work() >= ANOTHER_LOAD * asOneSlice.work();
+        boolean smaller =
+                part.firstSize < MOST_LEFT * asOneSlice.size() || now.size() >= ANOTHER_LOAD * asOneSlice.size();
+        return (now.work() > 1 && lessWork) || (now.size() > 1 && smaller);
     }
 }

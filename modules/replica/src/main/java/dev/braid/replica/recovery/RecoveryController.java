@@ -126,11 +126,12 @@ public final class RecoveryController {
             if (twins.next() > 0 && target < assignment.liveEdge() - SLACK_WINDOWS) target--;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
             if (target == 0 && isUnreadJob()) target = assignment.liveEdge();
-            // Nobody reads a joiner yet, so it can wait until every donor has answered, and for slices that lack their
-            // own input.
-            boolean mayWait = twins.donors().isEmpty()
-                    && (!twins.settled() || twins.slicesWillGive())
-                    && !assignment.dataflow().isServed(assignment.partition);
+            // Nobody reads a new slice yet, so it can wait for every donor's answer, for slices that lack their own
+            // input, and for its next try at a snapshot. A replay would have the trios divide a whole history.
+            boolean awaitsDonors = twins.donors().isEmpty()
+                    ? !twins.settled() || twins.slicesWillGive()
+                    : twins.slicesWillGive() && loop.nanos() - snapshotsFromNanos < 0;
+            boolean mayWait = awaitsDonors && !assignment.dataflow().isServed(assignment.partition);
             if (target > 0 && policy.decided(twins) && !(mayWait && twins.next() > 0))
                 moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, 0, twins);
             return;
