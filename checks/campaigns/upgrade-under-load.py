@@ -7,11 +7,12 @@ from rig import asking
 SUMS = "SELECT COUNT(*) AS n, SUM(v) AS total FROM "
 TEXTS = {"plain": SUMS + "m", "hop": SUMS + "HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND)",
          "days": SUMS + "HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' DAY)", "newest": SUMS + "LATEST(TABLE kv, DESCRIPTOR(ts), DESCRIPTOR(k))",
-         "of_sums": SUMS + "LATEST(TABLE sums, DESCRIPTOR(t), DESCRIPTOR(k))", "of_many": SUMS + "LATEST(TABLE many, DESCRIPTOR(t), DESCRIPTOR(k))",
+         "of_sums": SUMS + "LATEST(TABLE sums, DESCRIPTOR(t), DESCRIPTOR(k))",
          "joined": SUMS + "(SELECT r.v FROM m JOIN rules r ON m.k = r.k)", "called": "SELECT COUNT(*) AS n, SUM(twice(v)) / 2 AS total FROM m"}
 SQL = """CREATE STREAM m (ts TIMESTAMP NOT NULL, k BIGINT NOT NULL, v BIGINT) WITH (retention = '1 d'); CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 CREATE FUNCTION twice AS 'Twice.of'; CREATE VIEW kv AS SELECT ts, k, v FROM m; CREATE VIEW sums AS SELECT k, MAX(ts) AS t, SUM(v) AS v FROM m GROUP BY k;
 CREATE VIEW many AS SELECT k, MAX(ts) AS t, SUM(v) AS v FROM m GROUP BY k HAVING SUM(v) > 500;
+CREATE QUERY of_many AS SELECT COUNT(*) AS n FROM LATEST(TABLE many, DESCRIPTOR(t), DESCRIPTOR(k));
 """ + "".join(f"CREATE QUERY {name} WITH (retention = '1 d') AS {text};\n" for name, text in TEXTS.items())
 rules = []
 
@@ -26,7 +27,7 @@ def model(name, w, rows):
     for x in earlier:
         sums = collections.Counter()
         for r in rows[x]: sums[r["k"]] += r["v"]
-        table.update({k: v for k, v in sums.items() if name == "of_sums" or v > 500})
+        table.update(sums)
     return list(table.values())
 
 
@@ -50,7 +51,7 @@ def scenario(c):
     change_rules(c, 16)
     for name, text in {**{name + "_2": TEXTS[name] for name in ("newest", "of_sums")}, "reader": "SELECT n, total FROM plain"}.items():
         consoles.append(Console(c, "b-1", name, c.must("queries", f"CREATE QUERY {name} AS {text};")["queries"][0]["first_window"]))
-    say("replacing a table over a HAVING:", str(c.api("queries", f"CREATE OR REPLACE QUERY of_many WITH (retention = '2 d') AS {TEXTS['of_many']} WHERE v > 0;"))[:200])
+    if "late rows could not reach" not in str(c.problems()): bug(f"the table over a HAVING was not stopped: {c.problems()}")
     asking.swap_disk(c, "b-2")
     change_rules(c, 30)
     c.kill(*c.nodes); c.form(); change_rules(c, 10)

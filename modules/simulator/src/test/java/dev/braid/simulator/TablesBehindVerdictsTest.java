@@ -49,7 +49,7 @@ class TablesBehindVerdictsTest extends ScriptScenario {
             script.append(Files.readString(examples.resolve(name + ".sql")));
         for (Planner.Declaration declared : PLANNER.plan(List.of(), script.toString()))
             if (declared instanceof Planner.DeclaredQuery query)
-                assertThat(TableChoice.problemWithTables(query.name(), query.plan(), _ -> true))
+                assertThat(TableChoice.problemWithTables(query.name(), query.plan()))
                         .isNull();
     }
 
@@ -63,14 +63,14 @@ class TablesBehindVerdictsTest extends ScriptScenario {
     }
 
     @Test
-    void oneFromABackupGoesOnAndCanBeReplacedAndShared() {
+    void norDoesABackup() {
         start("measurements");
         var backup = (ObjectNode) ok("GET catalog", "");
         backup.putArray("queries").addObject().put("name", "old").put("sql", counting("old", over(HAVING)));
-        ok("POST catalog/restore", backup.toString());
-        fill(3);
-        long keys = countOf("old");
-        run(counting("old", over(HAVING) + " WHERE FAMILY(target) > 0") + counting("second", over(HAVING)));
-        assertThat(countOf("old")).isPositive().isEqualTo(keys).isEqualTo(countOf("second"));
+        assertThat(ok("POST catalog/restore", backup.toString())
+                        .path("problems")
+                        .toString())
+                .contains("old was not restored: late rows could not reach");
+        assertThat(cluster.catalog().queries()).hasSize(1);
     }
 }

@@ -78,7 +78,9 @@ final class Replanning {
                 draft.definitions = draft.definitions
                         .binding(Definitions.key(query), place)
                         .binding(Definitions.key(query.sql(), plan), place);
-                add(query, plan, isAsStored);
+                if (TableChoice.problemWithTables(query.name(), plan) instanceof String problem)
+                    stops.put(query.name(), problem);
+                else add(query, plan, isAsStored);
             }
         }
     }

@@ -15,12 +15,14 @@ import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.lifecycle.ScriptEditor;
+import dev.braid.control.table.TableChoice;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.AtomicFile;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
@@ -226,6 +228,25 @@ class UpgradeTest {
         assertThat(Upgrade.prepare(folder, PLANNER).notes())
                 .anyMatch(note -> note.startsWith("filtered keeps its stored plan"))
                 .anyMatch(note -> note.startsWith("A table of checkpointed may lack rows"));
+    }
+
+    @Test
+    void aQueryWhoseTableLateRowsCannotReachIsStopped() throws IOException {
+        Recording.unpack("7e0386d6", "ams-0", folder);
+        String sql = """
+                CREATE QUERY quiet AS SELECT COUNT(*) AS n FROM LATEST(
+                    (SELECT MAX(ts) AS ts, target FROM measurements GROUP BY target HAVING COUNT(*) < 10), DESCRIPTOR(ts), DESCRIPTOR(target))""";
+        Recording.edit(folder, draft -> {
+            QueryPlan plan = ((Planner.DeclaredQuery)
+                            PLANNER.plan(draft.definitions.texts(), sql).getFirst())
+                    .plan();
+            long first = draft.inputs.getFirst().firstWindow();
+            draft.queries.add(
+                    TableChoice.withEmptyTables(draft, draft.newVersion("quiet", sql, plan, first, first), first));
+        });
+
+        assertThat(Upgrade.prepare(folder, PLANNER).notes())
+                .anyMatch(note -> note.startsWith("quiet is stopped: late rows could not reach"));
     }
 
     @Test

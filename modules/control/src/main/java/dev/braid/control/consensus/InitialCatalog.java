@@ -133,8 +133,8 @@ public final class InitialCatalog {
                         defined.define(declaration, outliner);
                     } else if (RegionalFeeds.problemWith(query) instanceof String problem)
                         throw new MalformedException(script.name() + ": " + problem);
-                    else if (TableChoice.problemWithTables(query.name(), query.plan(), _ -> true)
-                            instanceof String problem) throw new MalformedException(script.name() + ": " + problem);
+                    else if (TableChoice.problemWithTables(query.name(), query.plan()) instanceof String problem)
+                        throw new MalformedException(script.name() + ": " + problem);
                     else if (queries.containsKey(query.name()) && !query.replace())
                         throw new MalformedException(
                                 script.name() + ": the query " + query.name() + " is declared twice");

@@ -50,10 +50,8 @@ public final class ScriptEditor {
                 Planner.Declaration declaration = script.declarations().get(index);
                 RelationNames.checkIsFree(draft, declaration);
                 switch (declaration) {
-                    case Planner.DeclaredQuery query -> {
-                        checkNewTables(draft, query);
+                    case Planner.DeclaredQuery query ->
                         declareQuery(draft, query, draft.definitions.all().size(), from);
-                    }
                     case Planner.DeclaredTable table ->
                         TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view);
                     case Planner.DeclaredStream _, Planner.DeclaredName _ ->
@@ -65,15 +63,6 @@ public final class ScriptEditor {
                 }
             }
         });
-    }
-
-    /** A restore is spared this, so that every backup can be brought back. */
-    private void checkNewTables(Draft draft, Planner.DeclaredQuery declared) {
-        Query old = state.newest(declared.name());
-        boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
-        if (new TableChoice(view, state, draft, exists ? old : null)
-                        .problemWithNewTables(declared.name(), declared.plan())
-                instanceof String problem) throw new Refusal(422, problem);
     }
 
     /** Declares something that was planned on the basis, drops the definitions that nothing needs now, and checks the limits. */
@@ -127,6 +116,8 @@ public final class ScriptEditor {
                                     : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
         }
         if (RegionalFeeds.problemWith(declared) instanceof String problem) throw new Refusal(422, problem);
+        if (TableChoice.problemWithTables(declared.name(), declared.plan()) instanceof String problem)
+            throw new Refusal(422, problem);
         if (draft.triosFor(query.plan()).isEmpty()
                 && !Zones.trios(draft.topology, query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -354,22 +353,10 @@ public final class TableChoice {
                 : new Table(latest.id(), first, Math.min(first, inputFromWindow), null);
     }
 
-    /** Why a text may not begin its tables, or null. One that exists goes on as an earlier release began it. */
-    public @Nullable String problemWithNewTables(String name, QueryPlan plan) {
-        return problemWithTables(
-                name,
-                plan,
-                latest -> isNew(latest)
-                        && (follows == null
-                                || follows.tables().stream()
-                                        .noneMatch(use ->
-                                                use.in(follows.plan()).id().equals(latest.id()))));
-    }
-
     /** Every table must take the late rows of its streams. Whether one passes a verdict depends on all rows of its second, which nobody keeps for that long. */
-    public static @Nullable String problemWithTables(String name, QueryPlan plan, Predicate<StageTable> counts) {
+    public static @Nullable String problemWithTables(String name, QueryPlan plan) {
         var paths = new LatePaths(plan);
-        return StageTable.all(plan).stream().anyMatch(latest -> paths.missesLateRows(latest) && counts.test(latest))
+        return StageTable.all(plan).stream().anyMatch(paths::missesLateRows)
                 ? "late rows could not reach a LATEST or ASOF JOIN of " + name
                         + ", since a HAVING, a ranking or a join of streams decides which rows do;"
                         + " put that condition on the table instead, or make those rows a query of their own and take the LATEST of its results, which are final"
