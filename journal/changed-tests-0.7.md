@@ -29,7 +29,7 @@ so every judgement here is from reading. The authors changed some things after i
 
 | What changed | As strict? |
 | --- | --- |
-| `CrashNoteTest`, and `ChangeTest.aQueryThatEndedANodesProcess…`, went with the note of a dying node. | **No.** They also covered a query with no function that fills a node's heap. Nothing stops that from [running there again](function-processes.md#the-note-of-a-dying-node). The README now lists it. |
+| `CrashNoteTest`, and `ChangeTest.aQueryThatEndedANodesProcess…`, went with the note of a dying node. | **No.** They also covered a query with no function that fills a node's heap. That regression has since been [ended](full-heap-suspects.md), and `FullHeapTest` covers it. |
 | The views `paired`, `repeated` and `best` in the simulator, and three scripts, now have forms that late rows can pass. | **No.** New tables of the old forms are refused, but stored ones go on, and those tests no longer put them through faults. |
 | `access/tenants.py` moved its quotas to a table that tenants may write. | Now yes. At first nearly all of its hostile changes still went to the other table, which refuses them whatever they hold. |
 | The simulator's and the scripts' steps of a running node's clock were not changed. | They now test that the node ignores the step. The tests of single modules still reach the code behind it. |

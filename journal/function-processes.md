@@ -64,7 +64,7 @@ A rerun can fail at a later window before consoles have the earlier ones. Those 
 ## The note of a dying node
 
 It also blamed a query without functions, if that was the largest at work when the heap filled. That was a guess, which once [could hit a bystander](bugs/full-heap-blames-a-bystander.md), and it went with the rest.
-Queries' memory is counted, and a worker that runs out pauses its query. If memory that nobody counts ends a node, the query now runs there again.
+Queries' memory is counted, and a worker that runs out pauses its query. If memory that nobody counts ends a node, [further deaths find the query](full-heap-suspects.md).
 
 ## Leads
 

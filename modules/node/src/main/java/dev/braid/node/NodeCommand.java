@@ -3,7 +3,7 @@ package dev.braid.node;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.node.shell.EscapingLog;
-import dev.braid.node.shell.Fatal;
+import dev.braid.node.shell.LastWords;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.wire.MalformedException;
@@ -31,13 +31,14 @@ public final class NodeCommand implements Tool {
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
         System.setErr(new EscapingLog(System.err));
-        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Fatal.halt(cause));
-        try (var node = new RunningNode(
-                cluster,
-                self,
-                data,
-                RunningNode.Shell.ofThisProcess(Fatal::halt),
-                platform -> NodeCore.start(platform, cluster, self, new SqlPlanner()))) {
+        var lastWords = new LastWords(data);
+        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
+        try (var node =
+                new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {
+                    NodeCore member = NodeCore.start(platform, cluster, self, new SqlPlanner());
+                    lastWords.watch(member.replicas());
+                    return member;
+                })) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::noteStop));
             node.awaitStop();
         }

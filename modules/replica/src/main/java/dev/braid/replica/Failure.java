@@ -18,7 +18,9 @@ public record Failure(Kind kind, String reason, long causeWindow) {
         /** It is paused until there is room, which a split may make. */
         SHORT_OF_MEMORY,
         /** It is paused while more important work needs the processors. */
-        SHORT_OF_CPU
+        SHORT_OF_CPU,
+        /** It is paused until its turn among the {@link Suspects}. */
+        SUSPECTED
     }
 
     public Failure(Kind kind, String reason) {
@@ -30,7 +32,7 @@ public record Failure(Kind kind, String reason, long causeWindow) {
     }
 
     public boolean isPause() {
-        return kind == Kind.SHORT_OF_MEMORY || kind == Kind.SHORT_OF_CPU;
+        return kind == Kind.SHORT_OF_MEMORY || kind == Kind.SHORT_OF_CPU || kind == Kind.SUSPECTED;
     }
 
     /** Whether more slices might cure it. */

@@ -43,6 +43,7 @@ final class Failures {
     private final NodeId self;
     private final Map<Long, Entry> stopped = new TreeMap<>();
     private final Map<Long, Entry> shed = new TreeMap<>();
+    private final Map<Long, Entry> suspected = new TreeMap<>();
     private final Map<Partition, Entry> evicted = new LinkedHashMap<>();
     private final Map<Partition, Backoff> backoffs = new LinkedHashMap<>();
 
@@ -83,6 +84,24 @@ final class Failures {
         if (shed.size() < before) LOG.info("Resuming {} of the paused queries", before - shed.size());
     }
 
+    /** Follows the verdicts on the running queries. True if any has changed. */
+    boolean heed(Suspects suspects, List<Query> running) {
+        var before = Map.copyOf(suspected);
+        int stops = stopped.size();
+        suspected.clear();
+        for (Query query : running) {
+            if (!(suspects.verdictOn(query) instanceof Failure failure) || stopped.containsKey(query.id())) continue;
+            if (!failure.isPause()) add(query, query.finalPartition(), failure, 0);
+            else
+                suspected.put(
+                        query.id(),
+                        before.getOrDefault(
+                                query.id(), new Entry(query, query.finalPartition(), failure, 0, loop.wallMillis())));
+        }
+        suspects.forgetUnlessNeededBy(running);
+        return stopped.size() != stops || !suspected.keySet().equals(before.keySet());
+    }
+
     /** Lifts the pause of partitions whose time has come. A protected one needs no room, since others give way to it. */
     boolean retry(long roomBytes) {
         long room = roomBytes;
@@ -105,8 +124,12 @@ final class Failures {
     @Nullable
     Failure of(Partition partition) {
         Entry entry =
-                stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, shed.get(partition.query())));
+                stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, pauseOf(partition.query())));
         return entry == null ? null : entry.failure();
+    }
+
+    private @Nullable Entry pauseOf(long query) {
+        return suspected.getOrDefault(query, shed.get(query));
     }
 
     /** A slice that has taken over gets another try at once, since the replicas that it had to fit beside are gone. */
@@ -138,7 +161,7 @@ final class Failures {
                 next,
                 0,
                 checkpoints.apply(partition),
-                shed.get(partition.query()) instanceof Entry pause ? pause.failure() : null)));
+                pauseOf(partition.query()) instanceof Entry pause ? pause.failure() : null)));
     }
 
     int pausedQueries() {
@@ -155,6 +178,7 @@ final class Failures {
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
         addPauses(evicted.values(), "look less far back, use fewer keys, or give the nodes a larger heap", warnings);
+        addPauses(suspected.values(), "give the nodes a larger heap, if it happens again", warnings);
         addPauses(shed.values(), "drop queries, lower the priority of others, or add nodes", warnings);
     }
 
@@ -184,6 +208,7 @@ final class Failures {
     private List<Entry> all() {
         var all = new ArrayList<>(stopped.values());
         all.addAll(evicted.values());
+        all.addAll(suspected.values());
         all.addAll(shed.values());
         return all;
     }

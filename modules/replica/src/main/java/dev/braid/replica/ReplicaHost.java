@@ -18,6 +18,7 @@ import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Beat;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
@@ -99,6 +100,7 @@ public final class ReplicaHost implements Replicas {
     private final KeptCheckpoints keptCheckpoints;
     private final Failures failures;
     private final LoadShedder shedder;
+    private final Suspects suspects;
     private Set<String> directories = new HashSet<>(List.of(""));
     private ExpiredWindows history = ExpiredWindows.NONE;
     private final ExpiredWindows expired = (read, reply, lacking) -> history.read(read, reply, lacking);
@@ -126,6 +128,7 @@ public final class ReplicaHost implements Replicas {
                 (partition, bytes, reason) ->
                         giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
+        suspects = new Suspects(platform.loop(), platform.disk());
         context = new StageContext(
                 platform,
                 self,
@@ -188,6 +191,7 @@ public final class ReplicaHost implements Replicas {
         shedder.forgetAllBut(runningCode);
         followShedder();
         failDoomed();
+        heedSuspects();
         tables.follow(flow, this::codeOf, compiler);
         shared.follow(flow);
         follow(flow);
@@ -289,6 +293,21 @@ public final class ReplicaHost implements Replicas {
         }
     }
 
+    @Override
+    public List<Query> suspectsOfFullHeap() {
+        Heap heap = platform.loop().heap();
+        // What is counted has filled it, and that is no one query's doing.
+        return heap.countedBytes() > heap.bytes() / 3 * 2
+                ? List.of()
+                : context.meter().atWork();
+    }
+
+    private boolean heedSuspects() {
+        return !suspects.isEmpty()
+                && failures.heed(
+                        suspects, runningCode.stream().map(QueryCode::query).toList());
+    }
+
     private void followShedder() {
         failures.shed(shedder.paused().stream().map(QueryCode::query).toList());
     }
@@ -349,6 +368,7 @@ public final class ReplicaHost implements Replicas {
     private void beat() {
         context.shelf().tidy();
         boolean changed = failures.retry(context.memory().freeBytes());
+        changed |= heedSuspects();
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
             followShedder();
             changed = true;

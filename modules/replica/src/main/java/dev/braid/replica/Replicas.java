@@ -1,6 +1,7 @@
 package dev.braid.replica;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.platform.Warning;
@@ -109,6 +110,11 @@ public interface Replicas {
     }
 
     List<Warning> warnings();
+
+    /** For a node that is dying of a full heap, on any thread. See {@link Suspects}. */
+    default List<Query> suspectsOfFullHeap() {
+        return List.of();
+    }
 
     /** Gives a version up on this node, now or when it comes, as if its work had failed here. For tests of what follows a failure. */
     default void fail(long query, String reason) {}

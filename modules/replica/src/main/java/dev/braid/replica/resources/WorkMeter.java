@@ -1,8 +1,12 @@
 package dev.braid.replica.resources;
 
+import dev.braid.catalog.Query;
 import dev.braid.platform.Loop;
+import dev.braid.replica.flow.QueryCode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Notes what the queries' work on this node costs. */
 public final class WorkMeter {
@@ -13,9 +17,13 @@ public final class WorkMeter {
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
+    /** A task that finds the heap full lets go of its memory, perhaps only after the loop has found it full too. */
+    private static final long OVERFLOW_NANOS = 5_000_000_000L;
+
     final Loop loop;
     final Runnable afterWork;
 
+    private final Map<QueryCode, Integer> tasks = new ConcurrentHashMap<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -30,6 +38,24 @@ public final class WorkMeter {
         nanosByQuery = new HashMap<>();
         slowestNanos = 0;
         return sample;
+    }
+
+    /** On any thread. */
+    public List<Query> atWork() {
+        return tasks.keySet().stream().map(QueryCode::query).toList();
+    }
+
+    void begin(QueryCode code) {
+        tasks.merge(code, 1, Integer::sum);
+    }
+
+    void end(QueryCode code) {
+        tasks.computeIfPresent(code, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** On the loop, in place of {@link #end}. */
+    void endAfterOverflow(QueryCode code) {
+        loop.schedule(OVERFLOW_NANOS, () -> end(code));
     }
 
     void noteAwaited(long query, long workNanos, long turnaroundNanos) {

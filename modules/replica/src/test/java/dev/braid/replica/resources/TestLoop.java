@@ -47,7 +47,7 @@ public final class TestLoop implements Loop {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        throw new UnsupportedOperationException();
+        return () -> {};
     }
 
     @Override

@@ -57,6 +57,19 @@ class WorkerTest {
     }
 
     @Test
+    void aQueryIsAtWorkDuringItsTaskAndJustAfterOneThatFoundTheHeapFull() {
+        var meter = new WorkMeter(loop, () -> {});
+        var worker = new Worker(meter, TestLoop.code(1, Priority.NORMAL), failures::add);
+        var seen = new ArrayList<Integer>();
+        worker.run(true, () -> meter.atWork().size(), seen::add);
+        worker.run(true, () -> List.of().getFirst(), _ -> {});
+        seen.add(meter.atWork().size());
+        worker.run(true, () -> new long[Integer.MAX_VALUE], _ -> {});
+        seen.add(meter.atWork().size());
+        assertThat(seen).containsExactly(1, 0, 1);
+    }
+
+    @Test
     void theEnginesFixedLimitsDoNotBindAProtectedQuery() {
         Supplier<Long> huge = () -> {
             Limits.checkTable(1L << 30, "a table");
