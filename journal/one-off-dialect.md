@@ -48,7 +48,8 @@ At 7e0386d6, of 447 questions 213 differed, most of them first in a column's nam
 
 ## Windows that were cut or partial
 
-Files had the notes all along. But a window with no rows has no line in Parquet, so partial spans also come from the catalog, for as long as it has their version.
+Files had the notes all along. But a window with no rows has no line in Parquet, so partial spans first came from the catalog. That forgot them with their version, and never knew those that a reader takes over from its input.
+A file's footer now lists them. The catalog still speaks for the files of 0.6.
 The stored `more_rows` was the sum over all tenants. Refusing on that would have let one tenant stop another's sums, so each row now stores its own tenant's. Files of 0.6 have the sum, and err towards refusing.
 
 ## Leads
@@ -60,7 +61,13 @@ The stored `more_rows` was the sum over all tenants. Refusing on that would have
 | Joined gzip files that were cut in a header loaded as whole | Refused: the file must end with its last part's size |
 | `COUNT(*)` beside `MAX(window_end)` is 0 between tumbling windows | Not wrong: those seconds have no rows, as the manual says |
 
-## Left open
+## Texts and addresses
 
-Files hold `VARCHAR`, `INET` and `CIDR` alike. A result's column that changes among them is text while the catalog has both versions. After that its old values are taken for the new type:
-one that is no address fails when it is shown or ordered, but an equality passes over it.
+Files hold `VARCHAR`, `INET` and `CIDR` alike. A result's column that changed among them was text only while the catalog had both versions. After that an equality passed over old values that were no addresses.
+Refusing such a replacement would miss a column that one version drops and the next brings back. A kind in each file's shape would leave every file of a departed version unknown.
+So a version that leaves the catalog hands its kinds on, as it does its left-out sites. Nothing says what the versions had that left under 0.6.
+
+## A node that is cut off
+
+It answered from the past of a query that may have been dropped, made again or given another tenant column. It now needs the catalog's majority, unless the query gave it a window in the last two seconds: a version that has ended gives none.
+An answer with `ends_at` is spared too, since it says how old its knowledge is, as a stale console does. So a cut-off site loses reports on global queries, and keeps its dashboards, its raw rows and the queries that still run there. Asking the majority every time would have cost each question a round trip, and all of them while that is down.

@@ -40,13 +40,16 @@ Each stored table first gets the id of the rows that it really holds. If the new
 I first meant to adopt a table of 0.5 with no mark, as the delivered past. That needs a proof that the two definitions differ only by a fix, which needs the old planner. Counting filters would have been a guess.
 Readers of a younger table of the same definition get the oldest.
 
+A table that late rows can't reach was at first let through, by the step and by restores, and went on lacking them with no mark. Now one check refuses it in every script and restore, and the step stops its query.
+Refusing the whole upgrade for it would have kept every other query down too.
+
 ## What can't be rebuilt
 
 | Stored | Two histories | So |
 | --- | --- | --- |
 | 0.5's one mark for expiry and for a cut by `retention_size`, which 0.6 took over | Rows expired everywhere, or one site was cut | The mark excuses nothing, unless it lies just where 0.6 itself put it. A question over that time is refused with the bound to add. This takes back [an earlier fix](../checks/regressions/history/upgrade-takes-expiry-for-a-gap.md), which had traded a refusal for a wrong sum. |
 | Late rows of 0.4, with no time of arrival | They came within a query's lateness, or after it | A query that waits can't start before the upgrade. Counting them all, or none, would each be wrong for one history. |
-| A raw file of 0.5, and a column that was added later | The rows had that field, or not | A question that reads the column there is refused, with the bound to add. A tester had seen members answer differently, since a file that is written again from the log has the field. A query that replays such a file still gets null, since a replay does not say which columns it reads. |
+| A raw file of 0.5, and a column that was added later | The rows had that field, or not | A question that reads the column there is refused, with the bound to add. A tester had seen members answer differently, since a file that is written again from the log has the field. A replay does not say which columns it reads, so its batches say which they lack, and a query that decodes one of those stops. So does one that gets late rows from such a file, whatever it reads. |
 | Two overlapping batches of 0.2 | A resend that differs, or other rows | The step refuses until they have expired. Neither can be dropped, since both may have a receipt. |
 
 ## What nodes still know

@@ -17,6 +17,9 @@ streamed through the node, and would have lost the Bloom filters. The price is z
 | --- | --- |
 | Give DuckDB verified copies | On the same disk they can be misread too. In memory they fit only for small questions, whose pages don't leave the cache. |
 | Refuse if a page has left the cache, by `mincore` | That refuses every question that reads more than the cache holds. |
+| Run a question again only if a page has left the cache, and compare | `mincore` misses a page that another reader has brought back, and knows nothing on ZFS. The machine's count of refaults misses none, but moves all day where the cache is full. Sums of doubles would then often be refused. |
+| Put our own `pread` into DuckDB's table of imports | It sees the very bytes, but patches a library's memory, and is for one platform. |
+| Scan through a table function and our own reader | It removes the kind. It must then prune, filter and decode as well as DuckDB does, and read what DuckDB wrote. This is the way to go. |
 | Run each question twice | Sums of doubles and a bare `LIMIT` differ between sound runs. |
 
 **Test.** `RawRowsTest.aReaderNoticesAMisreadValueByItself`. The test of that name in `KeepingTest`, and `ReadCheckTest.norIsOneThatTheDiskMisreadsOnlyOnce`.

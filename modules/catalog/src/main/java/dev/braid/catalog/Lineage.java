@@ -14,6 +14,7 @@ import java.util.Objects;
  * @param createdWindow when the query was created, if it starts in the past, and otherwise 0. Earlier windows expire as if they were of that one.
  * @param limitsChanged whether this version has gained or lost protection, so that a limit on size may have bound only some of its replicas
  * @param leftOut inherited from the versions just before this one, which have left the catalog
+ * @param formerKinds inherited likewise
  */
 public record Lineage(
         long firstVersion,
@@ -22,14 +23,17 @@ public record Lineage(
         long tenantsFromWindow,
         long createdWindow,
         boolean limitsChanged,
-        List<LeftOutSpan> leftOut) {
+        List<LeftOutSpan> leftOut,
+        List<TextColumnKind> formerKinds) {
     public Lineage {
         // Release 0.5 stored none.
         leftOut = Objects.requireNonNullElse(leftOut, List.of());
+        // Nor did 0.6.
+        formerKinds = Objects.requireNonNullElse(formerKinds, List.of());
     }
 
     public Lineage(long firstVersion, long fromWindow) {
-        this(firstVersion, fromWindow, 0, 0, 0, false, List.of());
+        this(firstVersion, fromWindow, 0, 0, 0, false, List.of(), List.of());
     }
 
     /** For the next version. */
@@ -41,27 +45,65 @@ public record Lineage(
                 tenantsFromWindow,
                 createdWindow,
                 false,
+                List.of(),
                 List.of());
     }
 
     Lineage withTenantsFrom(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged, leftOut);
+        return new Lineage(
+                firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged, leftOut, formerKinds);
     }
 
     Lineage withDoubtedBefore(long window) {
-        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow, limitsChanged, leftOut);
+        return new Lineage(
+                firstVersion,
+                fromWindow,
+                window,
+                tenantsFromWindow,
+                createdWindow,
+                limitsChanged,
+                leftOut,
+                formerKinds);
     }
 
     Lineage withChangedLimits() {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true, leftOut);
+        return new Lineage(
+                firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true, leftOut, formerKinds);
     }
 
     public Lineage createdIn(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window, limitsChanged, leftOut);
+        return new Lineage(
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                tenantsFromWindow,
+                window,
+                limitsChanged,
+                leftOut,
+                formerKinds);
     }
 
     Lineage withLeftOut(List<LeftOutSpan> spans) {
         return new Lineage(
-                firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, limitsChanged, spans);
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                tenantsFromWindow,
+                createdWindow,
+                limitsChanged,
+                spans,
+                formerKinds);
+    }
+
+    Lineage withFormerKinds(List<TextColumnKind> kinds) {
+        return new Lineage(
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                tenantsFromWindow,
+                createdWindow,
+                limitsChanged,
+                leftOut,
+                kinds);
     }
 }

@@ -83,6 +83,17 @@ public final class Batch {
         }
     }
 
+    /** A reader wants a column that the stream gained after a batch's other fields were {@linkplain #ofColumnsAlone forgotten}. */
+    public static final class UnknownColumn extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnknownColumn(String name) {
+            super(
+                    "it reads " + name
+                            + " from raw files that release 0.5 wrote, which don't say whether their rows had that; start it later");
+        }
+    }
+
     /** Only the first ones, if there is a loader. */
     private final byte[] bytes;
 
@@ -124,6 +135,12 @@ public final class Batch {
 
     public static Batch of(String source, long from, long until, boolean last, Rows rows) {
         return of(new Head(source, from, until, last, null, null), rows, NO_EXTRAS, null, Integer.MAX_VALUE);
+    }
+
+    /** For rows whose other fields were not kept. Reading a later column from it throws {@link UnknownColumn}. */
+    public static Batch ofColumnsAlone(String source, long from, long until, Rows rows) {
+        return of(
+                new Head(source, from, until, false, null, null), rows, ExtraFields.FORGOTTEN, null, Integer.MAX_VALUE);
     }
 
     /** What comes before the source. */
@@ -207,7 +224,7 @@ public final class Batch {
         int count = chosen == null ? rows.size() : chosen.length;
         WireWriter out = head.write(false, count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
         BatchColumns.writeExtras(extras, out);
-        BatchColumns.write(rows, chosen, out, () -> {
+        BatchColumns.write(rows, chosen, !extras.equals(ExtraFields.FORGOTTEN), out, () -> {
             if (out.size() < PIECE_BYTES) return;
             pieces.accept(out);
             out.clear();

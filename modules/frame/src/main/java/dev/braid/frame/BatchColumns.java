@@ -19,7 +19,8 @@ final class BatchColumns {
     private BatchColumns() {}
 
     static void writeExtras(ExtraFields extras, WireWriter out) {
-        if (!extras.isEmpty()) out.u8(EXTRAS_TAG).bytes(extras.toBytes());
+        if (extras.equals(ExtraFields.FORGOTTEN)) out.u8(EXTRAS_TAG).varint(0);
+        else if (!extras.isEmpty()) out.u8(EXTRAS_TAG).bytes(extras.toBytes());
     }
 
     static boolean hasExtras(WireReader in) {
@@ -35,9 +36,10 @@ final class BatchColumns {
     }
 
     /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
-    static void write(Rows rows, int @Nullable [] chosen, WireWriter out, Runnable mayDrain) {
+    static void write(Rows rows, int @Nullable [] chosen, boolean mayLeaveOut, WireWriter out, Runnable mayDrain) {
         int count = rows.schema().size();
-        while (rows.schema().field(count - 1).added() && isAllNull(column(rows, count - 1, chosen))) count--;
+        while (mayLeaveOut && rows.schema().field(count - 1).added() && isAllNull(column(rows, count - 1, chosen)))
+            count--;
         for (int c = 0; c < count; c++) {
             Column column = column(rows, c, chosen);
             writeNulls(column, out);

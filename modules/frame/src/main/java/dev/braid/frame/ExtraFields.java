@@ -24,6 +24,9 @@ final class ExtraFields {
     private static final int MAX_NAMES = 10_000;
     private static final JsonFactory JSON = new JsonFactory();
 
+    /** Stands for the fields of rows that were stored without them. It is written as no bytes. */
+    static final ExtraFields FORGOTTEN = new ExtraFields();
+
     private final List<String> names = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
 
@@ -79,6 +82,7 @@ final class ExtraFields {
 
     /** Appends a value for each row. One that doesn't fit the column is null, as if the column had come after it. */
     void appendTo(Column column, Field field, int count) {
+        if (equals(FORGOTTEN)) throw new Batch.UnknownColumn(field.name());
         for (int row = 0; row < count; row++) {
             var fields = new HashMap<String, String>();
             if (numbers.containsKey(field.name())) forEach(row, fields::put);
@@ -111,6 +115,7 @@ final class ExtraFields {
     }
 
     static ExtraFields read(WireReader in, int rows) {
+        if (in.remaining() == 0) return FORGOTTEN;
         var extras = new ExtraFields();
         extras.names.addAll(in.list(WireReader::text));
         for (String name : extras.names) extras.numbers.put(name, extras.numbers.size());

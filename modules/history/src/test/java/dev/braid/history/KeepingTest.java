@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TextColumnKind;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
@@ -206,6 +207,41 @@ class KeepingTest {
             assertThat(cluster.ask(
                             "a", "SELECT max(n), max(n_bigint), max(window_time_), max(window_time__) FROM pings"))
                     .containsExactly("1970-01-01 00:00:00+00|" + (START + 59) + "|1|2");
+        }
+    }
+
+    @Test
+    void oneThatHasBeenBothTextAndAddressIsTextWhileEitherIsKept() throws Exception {
+        Query texts = version(1, "at VARCHAR", START, MONTH);
+        try (var cluster = new TestCluster(directory, texts)) {
+            cluster.rows = window -> window < START + 60 ? "[{\"at\":\"lisbon\"}]" : "[{\"at\":\"10.0.0.1\"}]";
+            cluster.next = START + 60;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60));
+            Query addresses = version(2, "at INET", START + 60, MONTH).succeeding(texts, 0);
+            cluster.versions(TextColumnKind.bequeath(texts.endingAt(START + 60, null), addresses, START));
+            cluster.next = START + 61;
+            assertThat(cluster.ask("a", "SELECT at, count(*) FROM pings GROUP BY 1 ORDER BY 1"))
+                    .containsExactly("10.0.0.1|1", "lisbon|60");
+        }
+    }
+
+    @Test
+    void aCutOffNodeAnswersOnlyFromAQueryThatStillGivesItWindowsOrSaysWhereThoseEnd() {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 30;
+            cluster.start("a");
+            String past = "SELECT count(*) FROM pings WHERE window_time < '2027-01-01T22:00:30Z'";
+            cluster.oldCatalogs.put("a", cluster.catalog);
+            assertThat(cluster.ask("a", past)).containsExactly("60");
+            cluster.clockAhead = 10;
+            assertThatThrownBy(() -> cluster.ask("a", past)).hasMessageContaining("may have been dropped");
+            assertThat(cluster.answer("a", "SELECT count(*) FROM pings", Asker.STAFF)
+                            .remarks()
+                            .stale())
+                    .containsOnlyKeys("pings");
+            cluster.oldCatalogs.clear();
+            assertThat(cluster.ask("a", past)).containsExactly("60");
         }
     }
 

@@ -18,6 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +42,30 @@ class WindowNotesTest {
             cluster.next = START + 1000;
             await(() -> Files.exists(directory.resolve("a/results/pings/window_date=2027-01-01")));
             assertNotesAreTold(cluster);
+        }
+    }
+
+    @Test
+    void aPartialWindowWithNoRowsIsNamedHoweverOftenItIsPacked() throws Exception {
+        try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, MONTH))) {
+            Set<Long> partial = Set.of(START + 3, START + 4, START + 2000);
+            LongFunction<String> usual = cluster.rows;
+            cluster.rows = window -> partial.contains(window) ? "[]" : usual.apply(window);
+            cluster.notes = window -> noted(window, 0, partial.contains(window.window()), null);
+            cluster.next = START + 1000;
+            cluster.start("a");
+            Path day = directory.resolve("a/results/pings/window_date=2027-01-01");
+            await(() -> Files.exists(day));
+            cluster.next = START + 8200;
+            await(() -> Stream.of(day.toFile().list()).anyMatch(name -> name.startsWith(START + "-" + (START + 7200))));
+            for (long second : List.of(2, 3, 4, 5, 1999, 2000, 2001))
+                assertThat(remarks(
+                                        cluster,
+                                        "SELECT count(*) FROM pings WHERE window_time = to_timestamp("
+                                                + (START + second) + ")")
+                                .partial())
+                        .as("second %d", second)
+                        .hasSize(partial.contains(START + second) ? 1 : 0);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableUse;
+import dev.braid.catalog.TextColumnKind;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
@@ -96,7 +97,9 @@ final class Retirement {
                 .toList();
         if (later.isEmpty()) return;
         long keptFrom = ended.endWindow() - later.getLast().plan().options().retentionWindows();
-        draft.changeVersion(later.getFirst().id(), heir -> LeftOutSpan.bequeath(ended, heir, keptFrom));
+        draft.changeVersion(
+                later.getFirst().id(),
+                heir -> TextColumnKind.bequeath(ended, LeftOutSpan.bequeath(ended, heir, keptFrom), keptFrom));
     }
 
     private static long agesFrom(Query ended) {

@@ -11,6 +11,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
+import dev.braid.history.keep.Past;
 import dev.braid.history.link.OnLoop;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
@@ -76,12 +77,31 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
             throws IOException, InterruptedException {
         var wish = new Relations.Wish(outline, asked.nowMillis(), wanted, asker);
         if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, asked.nowMillis());
+        List<Past> read = wanted == Questions.Wanted.ROWS ? relations.queriesIn(wish) : List.of();
         List<Job.LeftOut> leftOut = relations.leftOut(wish);
         Answer answer = answer(new Job.Text(asked.sql(), asked.nowMillis(), leftOut), wish);
         List<Job.LeftOut> afterwards = relations.leftOut(wish);
         if (!afterwards.equals(leftOut) && readsRawRows(wish))
             throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "a site was suspended or resumed meanwhile; ask again");
+        if (!read.stream()
+                .allMatch(past -> past.isLive() || answer.remarks().stale().containsKey(past.name())))
+            requireUnchanged(read, wish);
         return answer.leavingOut(sitesIn(afterwards, outline));
+    }
+
+    /** A query's past goes with it, and is no longer its tenants' once their column has changed. */
+    private void requireUnchanged(List<Past> read, Relations.Wish wish) throws IOException, InterruptedException {
+        seat.leave();
+        if (!sites.areAllKnown())
+            throw new Unanswered(
+                    Unanswered.Cause.UNAVAILABLE,
+                    "this node gets no new windows of the query, and can't reach most of the catalog's members, so it may have been dropped; ask at another");
+        if (!newestOf(relations.queriesIn(wish)).equals(newestOf(read)))
+            throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "a query was dropped or replaced meanwhile; ask again");
+    }
+
+    private static List<Long> newestOf(List<Past> queries) {
+        return queries.stream().map(past -> past.newest().id()).sorted().toList();
     }
 
     private static List<String> sitesIn(List<Job.LeftOut> leftOut, QuestionInputs outline) {

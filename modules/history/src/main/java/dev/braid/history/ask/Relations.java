@@ -3,6 +3,9 @@ package dev.braid.history.ask;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TextColumnKind;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
@@ -73,6 +76,19 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
             if (!past.ended() && needed.hasWindows() && windowsToCome <= patience.toSeconds()) return true;
         }
         return false;
+    }
+
+    /** The queries that the question reads, and that have not been dropped as far as this node knows. */
+    List<Past> queriesIn(Wish wish) throws IOException, InterruptedException {
+        return live
+                .view(
+                        query -> wish.outline.find(query.name()) != null && wish.asker.sees(query.tenantColumn()),
+                        wish.nowMillis)
+                .pasts()
+                .values()
+                .stream()
+                .filter(past -> !past.isDropped())
+                .toList();
     }
 
     /** Of each query that the question reads. */
@@ -221,15 +237,13 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
 
     /** Files have texts, addresses and prefixes alike, so a column that has been several of those is text. */
     private static Map<String, ValueType> addressesOf(Past past) {
-        Map<String, ValueType> addresses =
-                Job.Relation.addressesIn(past.newest().plan().output());
-        for (Query version : past.versions()) {
-            Map<String, ValueType> then =
-                    Job.Relation.addressesIn(version.plan().output());
-            for (StoredColumn column : StoredColumn.of(version.plan().output()))
-                if (column.type().equals("VARCHAR") && then.get(column.name()) != addresses.get(column.name()))
-                    addresses.remove(column.name());
-        }
+        Schema columns = past.newest().plan().output();
+        Map<String, ValueType> addresses = Job.Relation.addressesIn(columns);
+        for (Query version : past.versions())
+            for (TextColumnKind then : TextColumnKind.upTo(version))
+                for (Field now : columns.fields())
+                    if (now.name().equalsIgnoreCase(then.name()) && now.type().kind() != then.kind())
+                        addresses.remove(now.name());
         return addresses;
     }
 

@@ -45,7 +45,10 @@ final class FilePacker {
         String draft = job.target() + ".draft";
         database.execute("COPY (SELECT * FROM (" + rows + ")" + (isRaw ? "" : " ORDER BY " + String.join(", ", order))
                 + ") TO " + text(draft) + " (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION "
-                + version + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+                + version + ", ROW_GROUP_SIZE " + GROUP_ROWS
+                + (isRaw
+                        ? ""
+                        : PartialWindows.in(database, job.files(), job.span()).asOption()) + ")");
         PageSums.copy(Path.of(draft), Path.of(job.target()));
         return Answer.NONE;
     }

@@ -146,7 +146,7 @@ final class Scans {
         return column.type().equals(StoredColumn.TIMESTAMP);
     }
 
-    private static String list(List<String> files) {
+    static String list(List<String> files) {
         return files.stream().map(Database::text).collect(joining(", ", "[", "]"));
     }
 }

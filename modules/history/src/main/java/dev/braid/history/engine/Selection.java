@@ -38,11 +38,12 @@ record Selection(Database database, Database parser, Job.Select job) {
             for (int i = 0; i < split.parts().size(); i++)
                 Parts.createView(
                         database, i, split.parts().get(i).sql(), job.partFiles().get(i));
+        var notes = WindowNotes.read(database, job.relations());
         confine();
         try (PreparedStatement statement =
                 database.prepare(job.split() instanceof Split split ? split.sql() : translation.sql())) {
             Map<String, Long> stale = new GapCheck(database, job.relations()).check(question.syntax());
-            Answer.Remarks remarks = new WindowNotes(database, job.relations()).of(question, stale);
+            Answer.Remarks remarks = notes.of(question, stale);
             return run(statement, translation.columns()).with(remarks);
         }
     }

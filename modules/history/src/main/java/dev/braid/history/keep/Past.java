@@ -12,6 +12,7 @@ import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.platform.NodeClock;
 import dev.braid.results.ResultSeries;
+import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -91,6 +92,11 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
     /** Without one, files are only a cache of what consoles can read, and are written when a question needs them. */
     public boolean hasRetention() {
         return retentionWindows() > 0;
+    }
+
+    /** Whether it has just given this node a window. A version that has been dropped or replaced gives none. */
+    public boolean isLive() {
+        return !ended && awaited.to() - awaited.from() <= Windows.DEADLINE_MILLIS / Windows.LENGTH_MILLIS;
     }
 
     public boolean isDropped() {

@@ -94,7 +94,7 @@ final class StoredWindow {
         int storedColumns = piece.stream().size();
         boolean hasOthers = piece.layout() == RawColumns.LAYOUT
                 && !stored.column(storedColumns + 1).isNull(row);
-        for (int c = 0; c < stream.size(); c++) {
+        for (int c = 0; c < to.schema().size(); c++) {
             if (c < storedColumns && !stored.column(c).isNull(row)) to.column(c).addFrom(stored.column(c), row);
             else if (!hasOthers) to.column(c).addNull();
             else OtherFields.appendValue(stored.texts(storedColumns + 1).get(row), stream.field(c), to.column(c));
@@ -108,12 +108,22 @@ final class StoredWindow {
     private List<Batch> bySource(PieceCache.Opened piece, @Nullable Rows stored, IntPredicate wanted) {
         if (stored == null) return List.of();
         TextColumn sources = stored.texts(piece.stream().size());
+        boolean knowsAll = piece.layout() == RawColumns.LAYOUT || piece.stream().size() == stream.size();
         var divided = new LinkedHashMap<String, Rows>();
         for (int row = 0; row < stored.size(); row++)
             if (wanted.test(row))
-                copy(stored, row, piece, divided.computeIfAbsent(sources.get(row), _ -> new Rows(stream)));
+                copy(
+                        stored,
+                        row,
+                        piece,
+                        divided.computeIfAbsent(sources.get(row), _ -> new Rows(knowsAll ? stream : piece.stream())));
         return divided.entrySet().stream()
-                .map(each -> PieceCache.batchOf(each.getKey(), each.getValue()))
+                .map(each -> {
+                    Batch batch = PieceCache.batchOf(each.getKey(), each.getValue());
+                    return knowsAll
+                            ? batch
+                            : Batch.ofColumnsAlone(batch.source(), batch.from(), batch.until(), each.getValue());
+                })
                 .toList();
     }
 }

@@ -1,6 +1,7 @@
 package dev.braid.replica.resources;
 
 import dev.braid.catalog.Query;
+import dev.braid.frame.Batch;
 import dev.braid.operators.EndlessRecursionException;
 import dev.braid.operators.FunctionExitException;
 import dev.braid.operators.QueryLimitException;
@@ -117,6 +118,7 @@ public final class Worker {
     }
 
     private <T> void conclude(Outcome<T> outcome, long window, Consumer<T> done) {
+        if (outcome.error() instanceof OutOfMemoryError) meter.endAfterOverflow(code);
         if (stopped) return;
         windowNanos += outcome.nanos();
         Throwable error = outcome.error();
@@ -129,11 +131,14 @@ public final class Worker {
     private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.threadCpuNanos();
+        meter.begin(code);
         try {
             Supplier<T> calling = () -> code.functions().run(this::isStopped, work);
             T value = code.isProtected() ? Limits.lifted(calling) : calling.get();
+            meter.end(code);
             return new Outcome<>(value, null, loop.threadCpuNanos() - start);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
+            if (!(error instanceof OutOfMemoryError)) meter.end(code);
             return new Outcome<>(null, error, loop.threadCpuNanos() - start);
         }
     }
@@ -148,7 +153,7 @@ public final class Worker {
             // the mend.
             case FunctionExitException _
             when code.query().isRerun() -> new Failure(Failure.Kind.BROKEN, message, window);
-            case QueryLimitException _ -> Failure.broken(message);
+            case QueryLimitException _, Batch.UnknownColumn _ -> Failure.broken(message);
             case OutOfMemoryError _, MemoryBudget.NoRoom _ ->
                 new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
             default -> {
