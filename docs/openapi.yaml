@@ -697,7 +697,7 @@ components:
         saved: {type: integer}
         late_windows: {type: array, items: {type: integer, format: int64}}
         open_from: {type: integer, format: int64}
-        mark: {type: string, description: How far the trio has come. Echo it as Braid-Mark.}
+        mark: {type: string, description: How far the trio has come and what it last saved. Echo it as Braid-Mark.}
         ingest: {type: array, items: {type: string}, description: "The source's own trio, if this node is not in it."}
         rejected: {type: array, items: {type: object, properties: {row: {type: integer}, error: {type: string}}}}
         note: {type: string, description: The request was saved before its stream gained a column.}

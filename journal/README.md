@@ -122,6 +122,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [operations](operations.md) | Changing a running cluster |
 | [mends](mends.md) | Where a stopped query ends, who gives the windows in doubt, and three failing seeds |
 | [function-processes](function-processes.md) | Java functions in child JVMs, what that costs, and when an exit proves something |
+| [full-heap-suspects](full-heap-suspects.md) | Finding the query that ends a node by a full heap, without guessing |
 | [what-cannot-be-promised](what-cannot-be-promised.md) | Why no design covers a forced override, replicas that disagree, or an unheard revocation |
 | [documents-that-disagreed](documents-that-disagreed.md) | What Braid does where the pages of 0.5 differed, or promised less than the brief |
 
@@ -166,7 +167,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
-| [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number |
+| [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
 | [disk-leads](disk-leads.md) | The suspected losses around disks, and what became of each |
 | [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |

@@ -28,11 +28,36 @@ Questions about raw rows need a current catalog already.
 
 Creation times and bookmarks could have gone. But they need no witness, so they alone cover the table trio, senders that echo nothing, and restores that lose under a second. Deleting them would have made those losses silent.
 
+## Stubs: the last moments, and machines that keep their memory
+
+A mark covers sealed windows, and is judged against a gap. So it missed snapshots from the last second or two, and machines that go back with their memory, which never start. A sender also forgot it at a restart.
+The first option above was built after all, beside the marks, once each objection to it had an answer. The others here were weighed on paper.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| What is echoed | A digest of a seal covers memory, but not the last second. Two members' log positions are exact, but there is a pair for each shard, and one disk going back is no loss. | A *stub*: the stream, a hash of the source, and an instant that its batch covers. A resend that is stored under another digest still fits. |
+| Who can trust a miss | A member's own index lags its peers'. A seal leaves out late batches, and a source changes its shard. | **An export.** It already promises every batch that had its receipt, or says why it can't. So the audit has no agreement of its own. |
+| A signature for each receipt | | Any sender can witness any batch, and what goes back loses its newest. So all get the stub of the loop's newest receipt, and beyond a burst of 20 a loop makes one in 5 ms. |
+| An export for each stub | Checking the first request of a connection fails behind a proxy. A serial number is given again after the memory has gone back. | Only stubs from before a *break* are looked up, one for each second. Two members can't go back without a start, a standstill, a clock that is behind the stub, or a new session at the third. |
+
+A stub is held for 5 s before it passes for routine, since a member may hear it before it notices that both peers have gone. It names the window in which its cluster formed, or a sender that moves to a new cluster with the same secret could stop that.
+The spool keeps the last marks in its lock file, unsynced.
+
+`LostSealsTest` restores snapshots that are one receipt old. The simulator can't copy a machine's memory, so for that case it shows nodes what they would see: a standstill, and the stub of a batch that they never had.
+`MarkCollector` echoes stubs of drawn receipts through every storm, and none may stop a trio. `checks/campaigns/snapshots.py brief` does it on real processes, with an agent that is killed too.
+
+That campaign also showed one export that lacked batches, just after three disks had gone back 12 s. The catalog had gone back with them, so it bore witness at once, and the agent had yet to try again.
+The guarantees allowed for that, but a witness was at hand. So in the first 3.5 s after a cold start an export now waits.
+
+The price: an HTTP sender's `Braid-Mark` now changes with each receipt, so the node can't take its requests' heads for repeats. A WebSocket sends it only once. That was not measured.
+
 ## What is left
 
-| The histories | What every node sees |
-| --- | --- |
-| The power fails at time T. / The trio runs on, its senders end, and all disks, the placer's too, go back to T. | The same bytes, and no message that is later than T. |
+No design removes this:
 
-A mark covers sealed windows, so snapshots from the last second or two before the stop pass too. That is a limit of this design and not of all: the first option above would cover it, for senders that run on.
-A sender keeps its marks in memory only. A trio keeps its last eight gaps, until they expire. Machines that go back with their memory never start, and so note no gap.
+| The histories | What every node and sender sees |
+| --- | --- |
+| The power fails at time T. / The trio runs on, its senders end and leave no spool, and all its disks go back to T before the placer has noted a later seal, or with the placer's. | The same bytes, and no message that is later than T. |
+
+These are limits of this design. One-offs get no stub of their own, since a stamped one has no time that its receipt knows. A busy loop's last 5 ms have none. The placer has only marks.
+A member that crashes in the second between hearing a stub and looking it up forgets it, and its sender has moved on. A trio keeps its last eight gaps, until they expire.

@@ -26,6 +26,7 @@ public final class BatchSender {
     final String stream;
     final Schema schema;
     final SiteName siteName;
+    final Marks marks = new Marks();
 
     /** Nor do the lanes share a connection, on which the live batches would queue behind the backlog. */
     private final Map<Backlog.Lane, IngestEndpoint> endpoints = new EnumMap<>(Backlog.Lane.class);
@@ -50,9 +51,9 @@ public final class BatchSender {
         this.schema = schema;
         siteName = new SiteName(nodes, stream, site);
         for (Backlog.Lane lane : Backlog.Lane.values())
-            endpoints.put(lane, new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false));
+            endpoints.put(lane, new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, false));
         relayed = new SourceQueue(
-                new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true),
+                new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, true),
                 MOST_RELAYED_IN_FLIGHT,
                 false);
     }

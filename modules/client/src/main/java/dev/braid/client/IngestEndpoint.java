@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -57,13 +56,19 @@ final class IngestEndpoint {
     final String path;
     private final String headsUpPath;
     private final String columns;
-
-    /** The last that each trio has given. */
-    private final Map<String, String> marks = new ConcurrentHashMap<>();
+    private final Marks marks;
 
     private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 
-    IngestEndpoint(Nodes nodes, SiteName site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
+    IngestEndpoint(
+            Nodes nodes,
+            SiteName site,
+            Marks marks,
+            String stream,
+            Schema schema,
+            int failoverMillis,
+            boolean oneOffs) {
+        this.marks = marks;
         this.nodes = nodes;
         this.site = site;
         this.schema = schema;
@@ -166,11 +171,9 @@ final class IngestEndpoint {
         return nodes.openWebSocket(node, site.addressOf(path), headers());
     }
 
-    /** With the marks, a trio whose disks have gone back learns that it has lost batches. */
     private Map<String, String> headers() {
-        return marks.isEmpty()
-                ? Map.of("Braid-Columns", columns)
-                : Map.of("Braid-Columns", columns, "Braid-Mark", String.join(",", marks.values()));
+        String echo = marks.header();
+        return echo.isEmpty() ? Map.of("Braid-Columns", columns) : Map.of("Braid-Columns", columns, "Braid-Mark", echo);
     }
 
     private Outcome request(SendSchedule.Offer<URI, ?> offer, byte[] body, List<URI> others, BooleanSupplier mayLeave) {
@@ -276,8 +279,7 @@ final class IngestEndpoint {
 
     private Outcome saved(JsonNode reply) throws IOException {
         if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
-        String mark = reply.path("mark").asText();
-        if (mark.contains(":")) marks.put(mark.substring(0, mark.indexOf(':')), mark);
+        marks.take(reply.path("mark").asText());
         var receipt = new Receipt(
                 reply.path("saved").asInt(),
                 reply.path("late_windows").valueStream().map(JsonNode::asLong).toList(),

@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,8 @@ class Spool implements AutoCloseable {
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
 
+    private static final long MARKS_AT = Long.BYTES + 1;
+
     /** A file lock belongs to the process, so a second writer here would release the first one's by closing the file. */
     private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
 
@@ -56,7 +59,7 @@ class Spool implements AutoCloseable {
     }
 
     final Path directory;
-    /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file. */
+    /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file, and then a line of {@link Marks}. */
     private final RandomAccessFile lock;
 
     final Backlog backlog = new Backlog();
@@ -212,7 +215,17 @@ class Spool implements AutoCloseable {
                 "%016d-%016d%s".formatted(own.from(), own.until(), batches.size() == 1 ? SINGLE : JOINED));
     }
 
-    void noteCovered(long until, boolean last) throws IOException {
+    synchronized void noteMarks(String header) throws IOException {
+        lock.seek(MARKS_AT);
+        lock.write((header + "\n").getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    synchronized String marks() throws IOException {
+        lock.seek(MARKS_AT);
+        return Objects.requireNonNullElse(lock.readLine(), "");
+    }
+
+    synchronized void noteCovered(long until, boolean last) throws IOException {
         lock.seek(0);
         lock.write(ByteBuffer.allocate(Long.BYTES + 1)
                 .putLong(until)
@@ -245,13 +258,13 @@ class Spool implements AutoCloseable {
     }
 
     /** Whether a run stopped without telling the site, which may then still be waiting for it. */
-    boolean wasInterrupted() throws IOException {
+    synchronized boolean wasInterrupted() throws IOException {
         lock.seek(Long.BYTES);
         return lock.length() >= Long.BYTES && lock.read() != 1;
     }
 
     /** Where the newest batch of any run ended, or zero. */
-    long coveredUntil() throws IOException {
+    synchronized long coveredUntil() throws IOException {
         lock.seek(0);
         return lock.length() < Long.BYTES ? 0 : lock.readLong();
     }

@@ -100,6 +100,7 @@ final class SpoolSender implements AutoCloseable {
                 spool.backlog.putBack(turn, last);
                 return;
             }
+            spool.noteMarks(sender.marks.header());
             spool.remove(file);
         } catch (MalformedException damaged) {
             failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));

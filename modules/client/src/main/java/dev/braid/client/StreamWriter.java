@@ -126,6 +126,7 @@ public final class StreamWriter implements AutoCloseable {
     private void claimSpool() throws IOException {
         try {
             sender.siteName.claim(spool.directory);
+            sender.marks.recall(spool.marks());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();

@@ -27,6 +27,8 @@ final class MockSite implements AutoCloseable {
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Batch> refused = new CopyOnWriteArrayList<>();
     final List<String> requests = new CopyOnWriteArrayList<>();
+    final List<String> echoes = new CopyOnWriteArrayList<>();
+    volatile String mark = "";
     volatile Predicate<Batch> saves = _ -> true;
     volatile long openFrom;
     volatile long coveredUntil;
@@ -94,6 +96,7 @@ final class MockSite implements AutoCloseable {
         boolean saving;
         synchronized (this) {
             requests.add(String.valueOf(exchange.getRequestURI().getQuery()));
+            echoes.add(String.valueOf(exchange.getRequestHeaders().getFirst("Braid-Mark")));
             saving = saves.test(batch);
             (saving ? saved : refused).add(batch);
             notifyAll();
@@ -102,7 +105,7 @@ final class MockSite implements AutoCloseable {
         exchange.sendResponseHeaders(saving ? 200 : refusalStatus, 0);
         exchange.getResponseBody()
                 .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + ", \"covered_until\": "
-                                + coveredUntil + ", \"error\": \"" + error + "\"}")
+                                + coveredUntil + ", \"mark\": \"" + mark + "\", \"error\": \"" + error + "\"}")
                         .getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }

@@ -14,6 +14,7 @@ import dev.braid.gateway.inlet.Inlet;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.Stub;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.wire.Digest;
@@ -291,7 +292,7 @@ final class BatchIntake {
                         parsed,
                         headers.failoverMillis(),
                         isBacklog,
-                        answerer(exchange, parsed, bodyBytes, trio, ownTrio, startNanos));
+                        answerer(exchange, stream.name(), parsed, bodyBytes, trio, ownTrio, startNanos));
             } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
@@ -334,16 +335,23 @@ final class BatchIntake {
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
-            Exchange exchange, ParsedBatch parsed, int bodyBytes, String trio, List<String> ownTrio, long startNanos) {
+            Exchange exchange,
+            String stream,
+            ParsedBatch parsed,
+            int bodyBytes,
+            String trio,
+            List<String> ownTrio,
+            long startNanos) {
         Runnable letGo = largeParses.hold(parsed, bodyBytes);
         return outcome -> {
             letGo.run();
-            answer(exchange, parsed, trio, ownTrio, outcome, startNanos);
+            answer(exchange, stream, parsed, trio, ownTrio, outcome, startNanos);
         };
     }
 
     private void answer(
             Exchange exchange,
+            String stream,
             ParsedBatch parsed,
             String trio,
             List<String> ownTrio,
@@ -351,10 +359,12 @@ final class BatchIntake {
             long startNanos) {
         switch (outcome) {
             case SaveOutcome.Saved saved -> {
+                String mark = marks.markOf(
+                        trio, () -> Stub.of(backend.catalog(), stream, parsed.batch(), saved, loop.wallMillis()));
                 exchange.reply(
                         200,
                         Json.CONTENT_TYPE,
-                        ReceiptJson.of(parsed.rowCount(), parsed.rejected(), saved, marks.markOf(trio), ownTrio));
+                        ReceiptJson.of(parsed.rowCount(), parsed.rejected(), saved, mark, ownTrio));
                 receiptTiming.record(loop.nanos() - startNanos);
                 savedRows.add(parsed.rowCount());
                 rejectedRows.add(parsed.rejected().size());

@@ -70,6 +70,9 @@ public interface Ingest extends IngestCondition {
     /** A sender has shown a {@linkplain #marks mark} that one of the cluster's nodes gave it. */
     default void echoed(String trio, long mark) {}
 
+    /** The same for a receipt's stub. */
+    default void echoed(String trio, Stub stub) {}
+
     /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
     default void whenTaken(Runnable task) {
         task.run();

@@ -7,12 +7,14 @@ import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.recovery.HighWater;
 import dev.braid.ingest.store.SourceId;
+import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Seat {
     /** A shard that is no further behind the first may be given buckets. */
     private static final int LEVEL_WINDOWS = 3;
+
+    /** The shipped senders try again within a second, and a stub is looked up within the next. A start is known only to the second. */
+    private static final long SENDERS_MILLIS = 3500;
 
     private final NodeId self;
     private final ShardLoops loops;
@@ -31,10 +36,12 @@ final class Seat {
 
     private final TrioMember first;
     private @Nullable JoinedLog log;
+    private @Nullable StubAudit audit;
     private Trio trio;
     private Buckets buckets;
     private boolean hasLostHistory;
     private long mark;
+    private boolean isRetired;
 
     Seat(
             ShardLoops loops,
@@ -65,7 +72,12 @@ final class Seat {
 
     void retire() {
         log().retire();
+        isRetired = true;
         shards.forEach(LocalShard::retire);
+    }
+
+    boolean isRetired() {
+        return isRetired;
     }
 
     Trio trio() {
@@ -197,8 +209,33 @@ final class Seat {
         return mark;
     }
 
-    /** After a cold start, the catalog is asked to bear witness first. */
+    void audit(Stub stub, BiConsumer<Stub, Consumer<ExportOutcome>> exportOfSite) {
+        if (audit == null)
+            audit = new StubAudit(loops.numbered(Shard.FIRST).platform.loop(), this, exportOfSite);
+        if (stub.window() >= first.ledger.firstWindow()) audit.hear(stub);
+    }
+
+    void noteLossOfBatchSavedIn(long window) {
+        tell(member -> {
+            member.recovering.recovery.noteLossOfBatchSavedIn(window);
+            member.wake();
+        });
+    }
+
+    /** After a cold start it first gives the senders time to try again, and their stubs to be looked up, since the catalog may have gone back too. */
     void export(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        Loop loop = loops.numbered(Shard.FIRST).platform.loop();
+        long sinceStart = loop.wallMillis() - Windows.startMillis(first.recovering.refill.highWater.quietUntil() - 1);
+        if (sinceStart < 0 || sinceStart >= SENDERS_MILLIS) exportNow(stream, from, last, withArrivals, reply);
+        else
+            loop.schedule((SENDERS_MILLIS - sinceStart) * 1_000_000, () -> {
+                if (isRetired) reply.accept(new ExportOutcome.NotYet("this node has left the trio"));
+                else exportNow(stream, from, last, withArrivals, reply);
+            });
+    }
+
+    /** After a cold start, the catalog is asked to bear witness first. */
+    void exportNow(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         long unwitnessedUntil = usedShards().stream()
                 .mapToLong(shard -> shard.state().highWater().unwitnessedUntil())
                 .reduce(0, Math::max);

@@ -147,6 +147,17 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public void echoed(String trio, Stub stub) {
+        if (seats.get(trio) instanceof Seat seat
+                && !seat.trio().keepsTables()
+                && stub.formedIn() == Objects.requireNonNull(catalog).firstInput())
+            seat.audit(
+                    stub,
+                    (lost, reply) -> export(
+                            seat.trio().site(), lost.stream(), lost.window(), lost.window(), false, true, reply));
+    }
+
+    @Override
     public void noteStop(Runnable synced) {
         LocalShard.<Boolean>gather(
                 allShards(), (member, noted) -> member.noteStop(() -> noted.accept(true)), _ -> synced.run());
@@ -345,11 +356,25 @@ public final class TrioIngest implements Ingest {
     @Override
     public void export(
             String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        export(site, stream, first, last, withArrivals, false, reply);
+    }
+
+    private void export(
+            String site,
+            String stream,
+            long first,
+            long last,
+            boolean withArrivals,
+            boolean isForAudit,
+            Consumer<ExportOutcome> reply) {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
         List<Trio> trios = openTrios(site);
         for (Trio trio : trios) {
             if (seats.get(trio.name()) instanceof Seat seat)
-                parts.add(opened -> seat.export(stream, first, last, withArrivals, opened));
+                parts.add(opened -> {
+                    if (isForAudit) seat.exportNow(stream, first, last, withArrivals, opened);
+                    else seat.export(stream, first, last, withArrivals, opened);
+                });
             else parts.add(opened -> forwarding.export(trio, trios.size(), stream, first, last, withArrivals, opened));
         }
         if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet(findSite(site) == null ? UNKNOWN : NOT_OPENED));

@@ -193,7 +193,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                         && after.queries().stream().noneMatch(query -> query.id() == id)));
         var arrivals = new ArrivalWatch(cluster, sources);
         arrivals.start();
-        if (settings.storms() > 0 && !cluster.isLarge()) new MarkCollector(cluster).start();
+        if (settings.storms() > 0 && !cluster.isLarge()) new MarkCollector(cluster, sources).start();
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 

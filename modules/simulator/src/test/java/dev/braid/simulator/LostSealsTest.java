@@ -3,8 +3,12 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.Stub;
 import dev.braid.platform.Warning;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.wire.Windows;
@@ -143,6 +147,92 @@ class LostSealsTest extends TableScenario {
         echo(mark);
         assertThat(warningsAfterAStart()).contains("ingest-history-lost");
         assertThat(cluster.running(ids.getLast()).member().ingest().ready()).isFalse();
+    }
+
+    /** No window is sealed after the snapshots, so no mark tells. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 20", "false, 0", "false, 20"})
+    void aStubTellsSnapshotsOfTheLastMomentFromAPowerCut(boolean goesBack, int secondsUntilItSends) {
+        world.runFor(Duration.ofMillis(1500 - world.millis() % 1000));
+        var snapshots = members.stream().map(member -> member.disk().copy()).toList();
+        long mark = mark();
+        Stub stub = save();
+        assertThat(mark()).isEqualTo(mark);
+        members.forEach(Machine::losePower);
+        for (int i = 0; goesBack && i < 3; i++) members.get(i).disk().restore(snapshots.get(i));
+        world.runFor(Duration.ofSeconds(5));
+        members.forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(secondsUntilItSends));
+        echo(mark);
+        echo(stub);
+
+        assertIsLost(stub, goesBack);
+    }
+
+    @Test
+    void noExportIsQuickerThanASenderThatTriesEverySecond() {
+        var snapshots = members.stream().map(member -> member.disk().copy()).toList();
+        Stub stub = save();
+        members.forEach(Machine::losePower);
+        for (int i = 0; i < 3; i++) members.get(i).disk().restore(snapshots.get(i));
+        world.runFor(Duration.ofSeconds(5));
+        members.forEach(Machine::start);
+        assertThat(world.runUntil(
+                        () -> cluster.running(ids.getFirst()).member().ingest().ready(), Duration.ofSeconds(20)))
+                .isTrue();
+        world.after(Duration.ofSeconds(1), () -> echo(stub));
+
+        assertThat(export(ids.getFirst(), Windows.of(stub.coveredMillis()))).isInstanceOf(ExportOutcome.NotYet.class);
+    }
+
+    /** To its nodes, that is a standstill in which a batch was saved elsewhere. Their clocks may or may not go back too. */
+    @ParameterizedTest
+    @CsvSource({"true, 5", "true, 0", "false, 5", "false, 0"})
+    void andMachinesThatGoBackWithTheirMemoryFromAPause(boolean goesBack, int secondsThatTheirClocksSee) {
+        Stub saved = save();
+        echo(saved);
+        world.runFor(Duration.ofSeconds(10));
+        Stub later = save();
+        Stub stub = new Stub(
+                later.formedIn(),
+                later.stream(),
+                later.source(),
+                later.coveredMillis() + (goesBack ? 2000 : 0),
+                later.givenMillis() + 2000);
+        members.forEach(Machine::pause);
+        world.runFor(Duration.ofSeconds(secondsThatTheirClocksSee));
+        members.forEach(Machine::resume);
+        echo(stub);
+
+        assertIsLost(stub, goesBack);
+    }
+
+    private void assertIsLost(Stub stub, boolean isLost) {
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(warningsAfterAStart().contains("ingest-history-lost")).isEqualTo(isLost);
+        for (NodeId member : ids)
+            assertThat(export(member, Windows.of(stub.coveredMillis())))
+                    .isInstanceOf(isLost ? ExportOutcome.NotYet.class : ExportOutcome.Pages.class);
+    }
+
+    private Stub save() {
+        var rows = new Rows(cluster.catalog().findStream("measurements").schema());
+        var batch = Batch.of("witness", world.millis(), world.millis() + 10, true, rows);
+        var replies = new ArrayList<SaveOutcome>();
+        members.getFirst()
+                .run(() -> cluster.running(ids.getFirst())
+                        .member()
+                        .ingest()
+                        .save("s2", "measurements", batch, 0, replies::add));
+        assertThat(world.runUntil(() -> !replies.isEmpty(), Duration.ofMillis(300)))
+                .isTrue();
+        return Stub.of(
+                cluster.catalog(), "measurements", batch, (SaveOutcome.Saved) replies.getFirst(), world.millis());
+    }
+
+    private void echo(Stub stub) {
+        members.getFirst()
+                .run(() -> cluster.running(ids.getFirst()).member().ingest().echoed("s2", stub));
     }
 
     private long mark() {

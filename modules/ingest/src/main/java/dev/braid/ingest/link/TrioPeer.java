@@ -42,6 +42,7 @@ public final class TrioPeer {
     private boolean hurried;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
+    private long sessions;
     private OptionalLong closedNanos = OptionalLong.empty();
 
     public TrioPeer(NodeId id, int slot, String shard, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
@@ -83,6 +84,11 @@ public final class TrioPeer {
         return closedNanos.stream()
                 .map(nanos -> (loop.nanos() - nanos) / 1_000_000)
                 .findAny();
+    }
+
+    /** How many have been opened. */
+    public long sessions() {
+        return sessions;
     }
 
     /** Whether this member has fetched the peer's live windows in this session, and so has missed nothing. */
@@ -195,6 +201,7 @@ public final class TrioPeer {
     private final class Events implements PeerLink.Listener {
         @Override
         public void opened() {
+            sessions++;
             inOrder.clear();
             overtaking.clear();
             handler.opened(TrioPeer.this);

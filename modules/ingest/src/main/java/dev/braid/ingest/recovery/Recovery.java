@@ -164,6 +164,12 @@ public final class Recovery {
         refill.highWater.hearSender(mark);
     }
 
+    /** Others may have been lost until the start that followed, or with no such start until the present. */
+    public void noteLossOfBatchSavedIn(long window) {
+        long start = refill.highWater.lossShownBy(window + 1);
+        refill.noteResealedBefore((start != 0 ? start : Windows.of(peers.siteMillis()) + 1) + Refill.AHEAD_WINDOWS);
+    }
+
     /** The catalog has been found current since the gaps up to a window were noted, so the placer's marks have been heard. */
     public void confirmedByCatalog(long window) {
         brief.marks.forEach(this::judge);
