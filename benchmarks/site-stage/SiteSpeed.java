@@ -105,7 +105,7 @@ public class SiteSpeed implements Runnable {
     }
 
     static boolean hasSharedScan() {
-        return Arrays.stream(Engine.class.getMethods()).anyMatch(method -> method.getName().equals("sharedScan"));
+        return Arrays.stream(Engine.class.getMethods()).anyMatch(method -> method.getName().equals("sharedScans"));
     }
 
     /** A class of its own, so that the rest also runs on releases that had no shared scan. */
@@ -115,7 +115,7 @@ public class SiteSpeed implements Runnable {
 
         Shared(List<SiteRunner> stages) {
             this.stages = stages;
-            scan = Engine.sharedScan(stages.stream().filter(SiteRunner::canShare).toList());
+            scan = Engine.sharedScans(stages.stream().filter(SiteRunner::canShare).toList()).get();
         }
 
         void scan(long window, List<Batch> batches) {

@@ -6,6 +6,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.run.InterpretedQuery;
 import dev.braid.operators.run.SiteRun;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Where plans become runnable. */
 public final class Engine {
@@ -24,11 +25,11 @@ public final class Engine {
     }
 
     /**
-     * Does the work that these runners' stages have in common once. They read one stream at one site, and {@linkplain
-     * SiteRunner#canShare can share}. It uses only their plans, so any runner of such a stage may peek at it.
+     * Plans scans that do the work which these runners' stages have in common once. They read one stream at one site, and {@linkplain
+     * SiteRunner#canShare can share}. It uses only their plans, so any runner of such a stage may peek at them.
      */
-    public static OpenWindow sharedScan(List<SiteRunner> runners) {
-        return SiteRun.sharedScan(runners);
+    public static Supplier<OpenWindow> sharedScans(List<SiteRunner> runners) {
+        return SiteRun.sharedScans(runners)::get;
     }
 
     private static CompiledQuery compile(QueryPlan plan, Coding coding) {

@@ -19,7 +19,7 @@ public interface SiteRunner extends OpenWindow {
         return false;
     }
 
-    /** Whether its stage may be among those of a {@linkplain Engine#sharedScan shared scan}. It is then divisible too. */
+    /** Whether its stage may be among those of a {@linkplain Engine#sharedScans shared scan}. It is then divisible too. */
     default boolean canShare() {
         return false;
     }

@@ -75,7 +75,7 @@ class DividedStageTest {
         Limits.Strain alone = gauge.take();
         assertThat(alone.percent()).isPositive();
 
-        OpenWindow shared = Engine.sharedScan(runners);
+        OpenWindow shared = Engine.sharedScans(runners).get();
         shared.scan(0, batches);
         gauge.run(() -> runners.getFirst().peek(shared, 0, List.of(KeyRange.ALL)));
         assertThat(gauge.take()).isEqualTo(alone);

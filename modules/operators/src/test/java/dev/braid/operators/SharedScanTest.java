@@ -49,7 +49,8 @@ class SharedScanTest {
                     .isEqualTo(new Reference(plan, input).result(0));
         }
         if (sharing.isEmpty()) return;
-        OpenWindow scan = Engine.sharedScan(sharing), other = Engine.sharedScan(sharing);
+        OpenWindow scan = Engine.sharedScans(sharing).get(),
+                other = Engine.sharedScans(sharing).get();
         for (int window = 0; window < WINDOWS; window++) {
             List<Batch> batches = TestRows.recut(input.get(window).get(SITE), random);
             int early = random.nextInt(batches.size() + 1);
@@ -64,7 +65,7 @@ class SharedScanTest {
         Collections.shuffle(sharing, new SplittableRandom(seed));
         Collections.shuffle(apart, new SplittableRandom(seed));
         List<SiteRunner> fewer = sharing.subList(0, random.nextInt(sharing.size()) + 1);
-        OpenWindow smaller = Engine.sharedScan(fewer);
+        OpenWindow smaller = Engine.sharedScans(fewer).get();
         smaller.scan(0, input.getFirst().get(SITE));
         compare(smaller, fewer, apart, 0, input.getFirst().get(SITE));
     }

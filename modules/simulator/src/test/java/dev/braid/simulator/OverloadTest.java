@@ -53,6 +53,13 @@ SELECT target, COUNT(*) AS n, SUM(rtt_us) AS total FROM LAGGED(TABLE measurement
 GROUP BY target ORDER BY total DESC, target LIMIT 5;
 """;
 
+    /** It is of another family than the others, and so shares only the scan. */
+    private static final String MODEST = """
+CREATE QUERY modest AS
+SELECT FAMILY(target) AS kind, MAX(rtt_us) AS most FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '2' SECOND)
+WHERE rtt_us > 1000 GROUP BY FAMILY(target);
+""";
+
     private static final String EVERY_ROW = "CREATE QUERY costly AS SELECT site, rtt_us FROM measurements;";
 
     /** Over 10,000 rows in a window pass the limit on pairs, and a full join can't be split. */
@@ -322,6 +329,38 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         assertThat(world.runUntil(() -> costly().pausedBecause() != null, Duration.ofSeconds(30)))
                 .as("paused after the restart")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"normal", "protected"})
+    void aSharedScanThatHasNoRoomPausesOnlyTheStageThatFilledIt(String modestsPriority) {
+        start(1, MODEST + BY_TARGET.formatted(1), 2, 600 << 10);
+        send("PUT", "priorities/modest", "{\"priority\": \"" + modestsPriority + "\"}");
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.census.happened()).contains("metric: braid_site_windows_shared_total");
+        long from = Windows.of(world.millis());
+        raiseLoad(4000);
+        await(() -> costly().pausedBecause() != null, 15);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.census.happened().contains("metric: braid_site_stages_set_apart_total failure"))
+                .isEqualTo(modestsPriority.equals("normal"));
+        assertThat(deliveries.lateFrom(from)).allMatch(late -> late.contains("costly"));
+        assertThat(consoles).filteredOn(Console::isLagging).allMatch(console -> console.query.equals("costly"));
+    }
+
+    @Test
+    void aSlowStageLeavesItsScanGroupAndNoWindowIsWrong() {
+        start(1, MODEST + BY_TARGET.formatted(1), 2, 384 << 20);
+        long usual = world.machines().getFirst().workNanos;
+        for (Machine machine : world.machines()) machine.workNanos = 1_500_000_000;
+        await(() -> cluster.census.happened().contains("metric: braid_site_stages_set_apart_total slow"), 30);
+        for (Machine machine : world.machines()) machine.workNanos = usual;
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(consoles).noneMatch(Console::isLagging);
+        sources.forEach(SimulatedSource::stop);
+        await(() -> sources.stream().allMatch(SimulatedSource::finished), 5);
+        new ResultCheck(cluster, sources, deliveries).run();
     }
 
     private void burstPastASiteStagesRoom() {

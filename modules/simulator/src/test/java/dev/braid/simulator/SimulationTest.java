@@ -58,6 +58,7 @@ class SimulationTest {
                         "effect: every node restarted with no late window",
                         "confirmed: restart in turn",
                         "effect: sources released",
+                        "metric: braid_site_windows_shared_total",
                         "guess: site hit",
                         "guess: site miss",
                         "guess: site dropped",

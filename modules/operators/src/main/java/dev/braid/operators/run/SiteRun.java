@@ -49,10 +49,10 @@ public final class SiteRun implements SiteRunner {
         idle();
     }
 
-    public static SharedScan sharedScan(List<? extends SiteRunner> runners) {
+    public static Supplier<SharedScan> sharedScans(List<? extends SiteRunner> runners) {
         List<SiteRun> all = runners.stream().map(SiteRun.class::cast).toList();
         if (!all.stream().allMatch(SiteRun::canShare)) throw new IllegalArgumentException("these stages can't share");
-        return new SharedScan(
+        return SharedScan.plan(
                 all.stream().flatMap(SiteRun::schemas).toList(),
                 all.stream().flatMap(run -> run.uses.values().stream()).toList(),
                 all.getFirst().region,
@@ -95,8 +95,7 @@ public final class SiteRun implements SiteRunner {
             return result;
         } catch (RuntimeException | Error failure) {
             idle = null;
-            own = null;
-            scanBytes = 0;
+            dropOwn();
             throw failure;
         } finally {
             context.batches = List.of();
@@ -127,12 +126,16 @@ public final class SiteRun implements SiteRunner {
     public void clear() {
         isOpen = false;
         if (own != null) own.clear();
-        else keep(idle());
+        else if (!canShare()) keep(idle());
     }
 
     @Override
     public List<Supplier<byte[]>> peek(OpenWindow from, long window, List<KeyRange> ranges) {
-        if (canShare()) return encoders(window, from instanceof SharedScan shared ? shared : own(), ranges);
+        if (from instanceof SharedScan shared) {
+            if (!isOpen) dropOwn();
+            return encoders(window, shared, ranges);
+        }
+        if (canShare()) return encoders(window, own(), ranges);
         SiteRun copy = apart();
         copy.idle().absorb(idle());
         List<Supplier<byte[]>> encoders = copy.encoders(window, List.of(), ranges);
@@ -200,9 +203,14 @@ public final class SiteRun implements SiteRunner {
         return query.prepare(stage).program().operators();
     }
 
+    private void dropOwn() {
+        own = null;
+        scanBytes = 0;
+    }
+
     private SharedScan own() {
         if (own == null) {
-            own = sharedScan(List.of(this));
+            own = sharedScans(List.of(this)).get();
             own.meter(bytes -> {
                 scanBytes = bytes;
                 holdBeside(0);

@@ -171,8 +171,10 @@ final class Cube {
         return states.weight();
     }
 
+    /** With its sorted copy. */
     long bytes() {
-        return states.bytes() + (entries == null ? 0 : entries.bytes()) + (cells == null ? 0 : cells.bytes());
+        long bytes = states.bytes() + states.weight() + (cells == null ? 0 : cells.bytes());
+        return entries == null ? bytes : bytes + entries.bytes() + 3L * Integer.BYTES * entries.size();
     }
 
     void clear() {

@@ -53,9 +53,10 @@ public final class ScannedGroups extends OperatorNode {
         if (from.hasSeenLongTexts()) reading = null;
     }
 
+    /** The pipeline allows as much again for spare room and sorting, of which this has none. */
     @Override
     public long workingBytes() {
-        return reading == null ? 0 : reading.bytes;
+        return reading == null ? 0 : reading.bytes / 2;
     }
 
     /** Some of the use's groups, by their ranks in the table. */
@@ -187,7 +188,7 @@ public final class ScannedGroups extends OperatorNode {
                 for (int c = 0; c < vectors.length; c++)
                     vectors[c] = columns.get(c).apply(page.size);
                 long more = weight(vectors, page.size);
-                bytes = Math.max(bytes, more + (long) Integer.BYTES * ranks.length);
+                bytes = Math.max(bytes, more + 2L * Integer.BYTES * ranks.length);
                 weight += more;
                 Limits.checkTable(weight, WHAT);
                 emit(new Chunk(vectors, page.size));

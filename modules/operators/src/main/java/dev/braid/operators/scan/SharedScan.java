@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +33,20 @@ public final class SharedScan implements OpenWindow {
     private LongConsumer meter = _ -> {};
     private @Nullable Work work;
 
-    /** Each schema is one that the stream has had. */
-    public SharedScan(Collection<Schema> schemas, Collection<Use> uses, String region, String site) {
+    private SharedScan(Layout layout, String region, String site) {
+        this.layout = layout;
+        context = new WindowContext(region, site);
+    }
+
+    /** Each schema is one that the stream has had. Any thread may make scans, which can absorb each other. */
+    public static Supplier<SharedScan> plan(
+            Collection<Schema> schemas, Collection<Use> uses, String region, String site) {
         Schema widest = Collections.max(schemas, Comparator.comparingInt(Schema::size));
         for (Schema schema : schemas)
             if (!schema.fields().equals(widest.fields().subList(0, schema.size())))
                 throw new IllegalArgumentException("these stages don't read one stream");
-        layout = new Layout(widest, uses, region, site);
-        context = new WindowContext(region, site);
+        var layout = new Layout(widest, uses, region, site);
+        return () -> new SharedScan(layout, region, site);
     }
 
     @Override
@@ -111,8 +118,7 @@ public final class SharedScan implements OpenWindow {
     private void measure() {
         long bytes = 0;
         if (work != null) {
-            // Tables are copied when they are sorted.
-            for (Table table : work.tables) bytes += 2 * table.bytes();
+            for (Table table : work.tables) bytes += table.bytes();
             bytes += context.textBytes();
         }
         meter.accept(bytes);

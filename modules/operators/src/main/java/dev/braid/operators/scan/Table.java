@@ -16,6 +16,9 @@ import java.util.function.ToIntFunction;
 
 /** The groups of all uses with the same keys, which are looked up and sorted once for them all. */
 final class Table {
+    /** For each group, two words and two numbers. */
+    private static final int SORTING_BYTES = 24;
+
     final List<Cube> cubes;
 
     /** Once it is sorted. A group's place here is its <i>rank</i>. */
@@ -84,8 +87,9 @@ final class Table {
         return keys.weight() + cubes.stream().mapToLong(Cube::weight).sum();
     }
 
+    /** With the room for sorting it, which is taken only later. */
     long bytes() {
-        long bytes = keys.bytes() + keys.weight() / 2;
+        long bytes = keys.bytes() + keys.weight() + (long) SORTING_BYTES * keys.size();
         for (Cube cube : cubes) bytes += cube.bytes();
         return bytes;
     }

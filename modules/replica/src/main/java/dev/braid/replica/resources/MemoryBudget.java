@@ -55,8 +55,13 @@ public final class MemoryBudget {
         loop.heap().takeFromQueriesWith(loop, this::giveUp);
     }
 
-    public synchronized Account open(Partition partition, QueryCode code) {
-        var account = new Account(partition, code);
+    public Account open(Partition partition, QueryCode code) {
+        return open(partition, code, evictor);
+    }
+
+    /** For memory that is given up in another way than by pausing a partition. */
+    public synchronized Account open(Partition partition, QueryCode code, Evictor its) {
+        var account = new Account(partition, code, its);
         accounts.add(account);
         return account;
     }
@@ -175,7 +180,7 @@ public final class MemoryBudget {
         String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has " + (roomBytes >> 20)
                 + " MiB for all its queries" + beside;
         for (Account account : List.copyOf(accounts)) if (account.partition.equals(chosen.partition)) close(account);
-        dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
+        dueEvictions.add(() -> chosen.evictor.evict(chosen.partition, bytes, reason));
     }
 
     /** The room of a snapshot or a compaction. It takes only what is free, since the one can be done without and the other can wait. */
@@ -220,11 +225,13 @@ public final class MemoryBudget {
     public final class Account implements LongConsumer {
         private final Partition partition;
         private final QueryCode code;
+        private final Evictor evictor;
         private volatile long window;
         private volatile long bytes;
         private volatile boolean ended;
 
-        private Account(Partition partition, QueryCode code) {
+        private Account(Partition partition, QueryCode code, Evictor evictor) {
+            this.evictor = evictor;
             this.partition = partition;
             this.code = code;
         }

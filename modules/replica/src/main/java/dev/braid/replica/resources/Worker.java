@@ -10,6 +10,8 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.flow.QueryCode;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,6 +38,10 @@ public final class Worker {
     private final Loop loop;
     private final QueryCode code;
     private final Consumer<Failure> failed;
+
+    /** If it works for several partitions, theirs. */
+    private List<Worker> sharers = List.of();
+
     private long windowNanos;
     private long meanNanos;
     private long leastNanos;
@@ -48,6 +54,18 @@ public final class Worker {
         this.code = code;
         this.failed = failed;
         loop = meter.loop;
+    }
+
+    /** One for work that some have in common, this among them. It runs about as soon as any of theirs would, and each is charged a part. */
+    public Worker sharedBy(List<Worker> all, Consumer<Failure> whenFailed) {
+        var shared = new Worker(meter, code, whenFailed);
+        shared.sharers = all;
+        return shared;
+    }
+
+    /** Whether its awaited work runs ahead of the background. */
+    public boolean isAffordable() {
+        return priority(true) != Loop.Priority.BACKGROUND;
     }
 
     /** Whether work on a window may count as live, if somebody waits for it. */
@@ -65,8 +83,12 @@ public final class Worker {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         long askedNanos = loop.nanos();
         loop.offload(priority(awaited), () -> attempt(work), outcome -> {
+            List<Worker> payers = sharers.isEmpty() ? List.of(this) : sharers;
+            long part = outcome.nanos() / payers.size();
+            for (Worker sharer : sharers) sharer.windowNanos += part;
             if (awaited && !stopped)
-                meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
+                for (Worker payer : payers)
+                    meter.noteAwaited(payer.code.query().id(), part, live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
             conclude(outcome, window, done);
         });
@@ -111,6 +133,12 @@ public final class Worker {
     }
 
     private Loop.Priority priority(boolean awaited) {
+        if (!sharers.isEmpty()) {
+            Loop.Priority soonest = Collections.min(
+                    sharers.stream().map(it -> it.priority(awaited)).toList());
+            boolean givesWay = !code.isProtected() && soonest == Loop.Priority.QUERY && meanNanos >= CHEAP_NANOS;
+            return givesWay ? Loop.Priority.COSTLY_QUERY : soonest;
+        }
         // A protected stage may come to wait for its own catch-up, which must therefore not be starved.
         if (code.isProtected()) return awaited ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
         if (!awaited || !measured || meanNanos >= AFFORDABLE_NANOS * threads) return Loop.Priority.BACKGROUND;

@@ -11,14 +11,17 @@ import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A site stage's work on a window that has no seal yet. It is only a cache: {@link #end} keeps none of it unless the seal has every batch. */
+/** A scan group's work on a window that has no seal yet. It is only a cache: {@link #end} keeps none of it unless the seal has every batch. */
 final class Fold {
     /** The seal may have to wait for one task. */
     private static final int MOST_ROWS_AT_ONCE = 1 << 16;
@@ -26,8 +29,8 @@ final class Fold {
     /** What a frame depends on besides its batches. */
     record Terms(List<KeyRange> ranges, Coverage coverage) {}
 
-    /** What is left to do at the seal: nothing if there is a frame, and otherwise these batches, on top of what is scanned. */
-    record Rest(@Nullable Frame frame, SiteWork.@Nullable Scanned scanned, List<Batch> batches) {}
+    /** What is left to do at the seal: nothing for a stage whose guess has hit, and otherwise these batches, on top of what is scanned. */
+    record Rest(Map<SiteStage, Frame> hits, SiteWork.@Nullable Scanned scanned, List<Batch> batches) {}
 
     private record Guess(Terms terms, Frame frame) {}
 
@@ -35,57 +38,55 @@ final class Fold {
 
     private final List<Batch> previewed;
     private final SiteWork work;
-    private final Worker worker;
     private final Guessing guessing;
-    private final Consumer<Frame> guessed;
+
+    /** Of the batches that it has taken. */
+    private final Map<SiteStage, Guess> guesses = new LinkedHashMap<>();
+
+    private final Map<SiteStage, Integer> tries = new LinkedHashMap<>();
+    private Map<SiteStage, Terms> wanted = Map.of();
     private SiteWork.@Nullable Scanned scanned;
 
     /** How many of the previewed batches it has scanned, and how many it should have. */
     private int taken, goal;
 
-    private @Nullable Terms wanted;
-
-    /** Of the batches that it has taken. */
-    private @Nullable Guess guess;
-
-    private int guesses;
     private @Nullable Runnable ending;
-    private boolean busy;
+    private int tasks;
+    private boolean isSorted;
     private boolean failed;
 
-    /** @param previewed the window's batches so far, to which the caller adds */
-    Fold(long window, List<Batch> previewed, SiteWork work, Worker worker, Guessing guessing, Consumer<Frame> guessed) {
+    /**
+     * @param previewed the window's batches so far, to which the caller adds
+     * @param guessing is told what comes of the scan
+     */
+    Fold(long window, List<Batch> previewed, SiteWork work, Guessing guessing) {
         this.window = window;
         this.previewed = previewed;
         this.work = work;
-        this.worker = worker;
         this.guessing = guessing;
-        this.guessed = guessed;
     }
 
-    /** Scans the batches that have come, and then guesses the frame if there are terms for it. */
-    void advance(@Nullable Terms terms) {
+    /** Scans the batches that have come, and then guesses the frames that there are terms for. */
+    void advance(Map<SiteStage, Terms> terms) {
         goal = previewed.size();
         wanted = terms;
         pump();
     }
 
-    /** @param terms null if no guess will do */
-    void end(List<Batch> sealed, @Nullable Terms terms, Consumer<Rest> then) {
+    /** @param terms of the stages for which a guess will do */
+    void end(List<Batch> sealed, Map<SiteStage, Terms> terms, Consumer<Rest> then) {
         ending = () -> {
             List<Batch> rest = failed ? null : without(sealed, previewed.subList(0, taken));
-            if (rest != null && rest.isEmpty() && guess != null && guess.terms.equals(terms)) {
-                guessing.hit();
-                Frame frame = guess.frame;
-                guess = null;
-                letGo();
-                then.accept(new Rest(frame, null, rest));
-                return;
-            }
-            forgetGuess();
+            var hits = new LinkedHashMap<SiteStage, Frame>();
+            guesses.forEach((stage, guess) -> {
+                if (rest != null && rest.isEmpty() && guess.terms.equals(terms.get(stage))) {
+                    stage.guessing.hit();
+                    hits.put(stage, guess.frame);
+                } else stage.guessing.missed();
+            });
             if (rest == null && !failed) guessing.dropped();
             if (rest == null) letGo();
-            then.accept(new Rest(null, scanned, rest == null ? sealed : rest));
+            then.accept(new Rest(hits, scanned, rest == null ? sealed : rest));
         };
         pump();
     }
@@ -106,58 +107,66 @@ final class Fold {
     }
 
     private void pump() {
-        if (busy) return;
+        if (tasks > 0) return;
         if (ending != null) ending.run();
-        else if (failed) return;
-        else if (taken < goal || scanned == null) scanSome();
-        else if (wanted != null && (guess == null || !guess.terms.equals(wanted))) guess(scanned, wanted);
+        else if (failed) letGo();
+        else if (taken < goal || scanned == null || (!isSorted && !due().isEmpty())) scanSome();
+        else for (SiteStage stage : due()) guess(stage, scanned, Objects.requireNonNull(wanted.get(stage)));
+    }
+
+    /** The stages that lack a guess on their terms, and may make one. */
+    private List<SiteStage> due() {
+        return wanted.keySet().stream()
+                .filter(stage -> !(guesses.get(stage) instanceof Guess guess && guess.terms.equals(wanted.get(stage))))
+                .filter(stage -> tries.getOrDefault(stage, 0) < FrameStreams.MOST_GUESSES && stage.guessing.isAllowed())
+                .toList();
     }
 
     private void scanSome() {
-        forgetGuess();
+        guesses.keySet().forEach(stage -> stage.guessing.missed());
+        guesses.clear();
         int from = taken;
         for (long rows = 0; taken < goal && rows < MOST_ROWS_AT_ONCE; taken++)
             rows += previewed.get(taken).rowCount();
         List<Batch> some = List.copyOf(previewed.subList(from, taken));
         SiteWork.Scanned before = scanned;
-        attempt(() -> work.scan(before, window, some), after -> scanned = after);
+        boolean sorts = taken == goal && !due().isEmpty();
+        isSorted = sorts;
+        scanned = null;
+        attempt(work.worker, guessing, () -> work.scan(before, window, some, sorts), after -> scanned = after);
     }
 
-    private void guess(SiteWork.Scanned all, Terms terms) {
-        forgetGuess();
-        if (guesses == FrameStreams.MOST_GUESSES || !guessing.isAllowed()) return;
-        guesses++;
+    private void guess(SiteStage stage, SiteWork.Scanned all, Terms terms) {
+        if (guesses.remove(stage) != null) stage.guessing.missed();
+        tries.merge(stage, 1, Integer::sum);
         attempt(
-                () -> work.peek(all, window, terms.ranges).stream()
+                stage.worker(),
+                stage.guessing,
+                () -> stage.work.peek(all.holder().window(), window, terms.ranges).stream()
                         .map(rows -> new FrameEnvelope(terms.coverage, rows).encode())
                         .toList(),
                 parts -> {
-                    guess = new Guess(terms, Frame.of(window, terms.ranges, parts));
-                    if (ending == null) guessed.accept(guess.frame);
+                    var guess = new Guess(terms, Frame.of(window, terms.ranges, parts));
+                    guesses.put(stage, guess);
+                    if (ending == null) stage.offer(guess.frame);
                 });
     }
 
-    private <T> void attempt(Supplier<T> task, Consumer<T> done) {
-        busy = true;
+    private <T> void attempt(Worker worker, Guessing whose, Supplier<T> task, Consumer<T> done) {
+        tasks++;
         worker.run(true, () -> Guessing.attempt(task), (Optional<T> outcome) -> {
             outcome.ifPresentOrElse(done, () -> {
-                // Its runner is gone with the failure.
-                scanned = null;
                 failed = true;
-                guessing.failed();
+                whose.failed();
             });
-            busy = false;
+            tasks--;
             pump();
         });
     }
 
-    private void forgetGuess() {
-        if (guess != null) guessing.missed();
-        guess = null;
-    }
-
     private void letGo() {
-        if (scanned != null) work.clear(scanned);
+        if (scanned != null && failed) work.discard(scanned);
+        else work.release(scanned);
         scanned = null;
     }
 }

@@ -7,6 +7,7 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,13 @@ final class Previewer {
     private final Loop loop;
     private final SealedLog log;
     private final Collection<SiteStage> stages;
+    private final ScanGroups groups;
     private final Map<String, List<Batch>> previewed = new HashMap<>();
     private Loop.@Nullable Timer timer;
     private long window;
 
-    Previewer(Loop loop, SealedLog log, Collection<SiteStage> stages) {
+    Previewer(Loop loop, SealedLog log, Collection<SiteStage> stages, ScanGroups groups) {
+        this.groups = groups;
         this.loop = loop;
         this.log = log;
         this.stages = stages;
@@ -69,12 +72,16 @@ final class Previewer {
         long since = sinceEndMillis();
         boolean guesses = since >= 0 && preview.isWaiting() && preview.dueInMillis() == 0;
         // Windows that are sealed go first.
-        if (stages.stream().noneMatch(stage -> stage.live.isBusy()))
+        if (stages.stream().noneMatch(stage -> stage.live.isBusy())) {
+            var begun = new LinkedHashMap<ScanGroup, Map<SiteStage, Fold.Terms>>();
             for (SiteStage stage : stages) {
                 if (!stage.stream.equals(stream) || !stage.mayBeginEarly(window)) continue;
-                if (guesses) stage.guess(window, batches, preview.absent());
-                else if (since >= HELD_MILLIS || stage.nanosPerWindow() >= HEAVY_NANOS) stage.fold(window, batches);
+                if (!guesses && since < HELD_MILLIS && !isHeavy(stage)) continue;
+                Map<SiteStage, Fold.Terms> terms = begun.computeIfAbsent(groups.of(stage), _ -> new LinkedHashMap<>());
+                if (guesses) terms.put(stage, stage.termsWithout(preview.absent()));
             }
+            begun.forEach((group, terms) -> group.advance(window, batches, terms));
+        }
         long gap = !isHeavy()
                 ? preview.dueInMillis()
                 : since < -OPEN_GAP_MILLIS ? OPEN_GAP_MILLIS : Math.min(FOLD_GAP_MILLIS, preview.dueInMillis());
@@ -82,7 +89,11 @@ final class Previewer {
     }
 
     private boolean isHeavy() {
-        return stages.stream().anyMatch(stage -> stage.nanosPerWindow() >= HEAVY_NANOS);
+        return stages.stream().anyMatch(this::isHeavy);
+    }
+
+    private boolean isHeavy(SiteStage stage) {
+        return groups.of(stage).nanosPerWindow() >= HEAVY_NANOS;
     }
 
     private long sinceEndMillis() {

@@ -1,38 +1,38 @@
 package dev.braid.replica.site;
 
-import dev.braid.catalog.Partition;
-import dev.braid.cluster.Site;
+import dev.braid.operators.OpenWindow;
 import dev.braid.operators.SiteRunner;
-import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a site stage's windows on worker threads. A runner keeps its tables between windows, and they are most of a stage's
- * memory. So live and old windows use the same ones, one for each share, and more exist only while both are being computed.
+ * A site stage's runners, or a group's scans, for worker threads to take. They keep their tables between windows, which are most
+ * of a stage's memory. So live and old windows use the same ones, one for each share, and more exist only while both are being computed.
  */
 final class SiteRunners {
-    record Metered(SiteRunner runner, MemoryBudget.Account account) {}
+    record Metered(OpenWindow window, MemoryBudget.Account account) {
+        /** Of a stage's own. */
+        SiteRunner runner() {
+            return (SiteRunner) window;
+        }
+    }
 
-    private final QueryCode code;
-    private final Partition partition;
-    private final Site site;
-    private final MemoryBudget memory;
+    private final Supplier<? extends OpenWindow> maker;
+    private final Supplier<MemoryBudget.Account> opener;
     private final List<MemoryBudget.Account> accounts = new ArrayList<>();
     private final Deque<Metered> idle = new ArrayDeque<>();
     private int mostIdle = 1;
     private boolean closed;
 
-    SiteRunners(QueryCode code, Partition partition, Site site, MemoryBudget memory) {
-        this.code = code;
-        this.partition = partition;
-        this.site = site;
-        this.memory = memory;
+    SiteRunners(Supplier<? extends OpenWindow> maker, Supplier<MemoryBudget.Account> opener) {
+        this.maker = maker;
+        this.opener = opener;
     }
 
     synchronized void keep(int count) {
@@ -53,11 +53,14 @@ final class SiteRunners {
         accounts.forEach(MemoryBudget.Account::close);
     }
 
+    /** One that has scanned nothing. */
     Metered take() {
-        Metered kept = takeIdle();
-        if (kept != null) return kept;
-        var fresh = new Metered(code.get().siteRunner(partition.stage(), site.region(), site.name()), openAccount());
-        fresh.runner().meter(fresh.account());
+        if (takeIdle() instanceof Metered kept) {
+            kept.window().clear();
+            return kept;
+        }
+        var fresh = new Metered(maker.get(), openAccount());
+        fresh.window().meter(fresh.account());
         return fresh;
     }
 
@@ -66,7 +69,7 @@ final class SiteRunners {
     }
 
     private synchronized MemoryBudget.Account openAccount() {
-        MemoryBudget.Account account = memory.open(partition, code);
+        MemoryBudget.Account account = opener.get();
         if (closed) account.close();
         accounts.add(account);
         return account;

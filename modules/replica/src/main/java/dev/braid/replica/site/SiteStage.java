@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.OpenWindow;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
@@ -44,28 +45,38 @@ final class SiteStage {
 
     private static final long PATIENCE_NANOS = 200_000_000;
 
+    /** A stage that nobody has asked for in so many windows leaves its scan group. */
+    private static final int UNWANTED_WINDOWS = 8;
+
+    /** One that may have harmed its group stays out for a time that doubles, between these. */
+    private static final long LEAST_APART_NANOS = 8_000_000_000L, MOST_APART_NANOS = 1_000_000_000_000L;
+
     final String stream;
+    final Partition partition;
+    final QueryCode code;
+    final SiteWork work;
+    final Guessing guessing;
+    final ScanGroup alone;
     private final boolean feedsTable;
     final Track live;
     final Track old;
 
     private final String site;
     private final boolean isOnlyTrio;
-    private final Partition partition;
-    private final QueryCode code;
     private final MissedReads missed;
-    private final SiteWork work;
     private final Worker worker;
     private final Outlets outlets;
     private final Metrics.Counter replays;
+    private final Metrics.Counter sharedWindows;
     private final Runnable idle;
     private final long firstNeeded;
     private final Loop loop;
     private final boolean retains;
     private final boolean isReadAtOnce;
-    private final Guessing guessing;
     private final MemoryBudget memory;
-    private @Nullable Fold fold;
+    private long lastAsked;
+    private long apartNanos;
+    private long apartUntilNanos;
     private long limit;
     private long servingFrom;
     private long unmet;
@@ -113,8 +124,18 @@ final class SiteStage {
         replays = context.platform()
                 .metrics()
                 .counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
+        sharedWindows = context.platform()
+                .metrics()
+                .counter("braid_site_windows_shared_total", "Sealed windows that site stages read from a shared scan");
         firstNeeded = Horizons.firstNeeded(query, partition.stage());
-        work = new SiteWork(loop, worker, new SiteRunners(code, partition, site, context.memory()));
+        work = new SiteWork(
+                loop,
+                worker,
+                new SiteRunners(
+                        () -> code.get().siteRunner(partition.stage(), site.region(), site.name()),
+                        () -> context.memory().open(partition, code)));
+        alone = new ScanGroup(List.of(this), work);
+        apartUntilNanos = loop.nanos();
         live = new Track();
         old = new Track();
         live.prepare();
@@ -133,7 +154,10 @@ final class SiteStage {
         if (live.busy) return Outlets.NONE;
         long end = Math.min(sealedBefore, limit);
         long wanted = outlets.firstWanted(sealedBefore - LIVE_WINDOWS);
-        if (wanted < end) return wanted;
+        if (wanted < end) {
+            lastAsked = wanted;
+            return wanted;
+        }
         // A member that rests computes one window unasked, so that its code is loaded when it has to stand in.
         return live.last == 0 && end > firstNeeded ? end - 1 : Outlets.NONE;
     }
@@ -173,22 +197,46 @@ final class SiteStage {
                 && memory.freeBytes() > memory.limitBytes() / 4;
     }
 
-    /** @param previewed the window's batches so far, in the same list each time */
-    void fold(long window, List<Batch> previewed) {
-        foldOf(window, previewed).advance(null);
+    /** What its frame depends on, if the seal has just the previewed batches, and gives these sources up. */
+    Fold.Terms termsWithout(List<String> absent) {
+        return new Fold.Terms(
+                outlets.ranges(), Coverage.of(site, partition.zone(), stream, absent.size(), absent, isOnlyTrio));
     }
 
-    /** The same, and it then guesses that the seal will have just those, and give these sources up. */
-    void guess(long window, List<Batch> previewed, List<String> absent) {
-        Coverage coverage = Coverage.of(site, partition.zone(), stream, absent.size(), absent, isOnlyTrio);
-        foldOf(window, previewed).advance(new Fold.Terms(outlets.ranges(), coverage));
+    /** Null if no guess will do. */
+    Fold.@Nullable Terms termsOf(SealedLog.SealedWindow sealed) {
+        return hasLateRows(sealed) ? null : new Fold.Terms(outlets.ranges(), coverageOf(sealed));
     }
 
-    private Fold foldOf(long window, List<Batch> previewed) {
-        if (fold != null && fold.window == window) return fold;
-        if (fold != null) fold.drop();
-        fold = new Fold(window, previewed, work, worker, guessing, outlets::guess);
-        return fold;
+    void offer(Frame guess) {
+        if (!worker.isStopped()) outlets.guess(guess);
+    }
+
+    boolean wouldShare(long sealedBefore) {
+        return work.canShare()
+                && !feedsTable
+                && lastAsked >= sealedBefore - UNWANTED_WINDOWS
+                && worker.isAffordable()
+                && !isApart();
+    }
+
+    /** Keeps it out of scan groups for a while. */
+    void setApart() {
+        apartNanos = Math.clamp(2 * apartNanos, LEAST_APART_NANOS, MOST_APART_NANOS);
+        apartUntilNanos = loop.nanos() + apartNanos;
+    }
+
+    boolean isApart() {
+        return loop.nanos() - apartUntilNanos < 0;
+    }
+
+    /** On a worker, one whose plan may be read. */
+    SiteRunner anyRunner() {
+        return work.use(runner -> runner);
+    }
+
+    Worker worker() {
+        return worker;
     }
 
     /** Whether consoles may be waiting for an old window. */
@@ -205,8 +253,7 @@ final class SiteStage {
     }
 
     void close() {
-        worker.stop();
-        work.close();
+        alone.close();
         live.letGo();
         old.letGo();
         outlets.close();
@@ -221,11 +268,24 @@ final class SiteStage {
         return most == 0 ? 0 : most + SLACK_WINDOWS;
     }
 
+    private boolean hasLateRows(SealedLog.SealedWindow sealed) {
+        return feedsTable && !sealed.arrivals().isEmpty();
+    }
+
+    private Coverage coverageOf(SealedLog.SealedWindow sealed) {
+        return Coverage.of(site, partition.zone(), stream, sealed, isOnlyTrio);
+    }
+
     /** One window at a time. */
     final class Track {
         private Runnable release = () -> {};
         private boolean busy;
         private long last;
+        private long movedNanos;
+
+        SiteStage stage() {
+            return SiteStage.this;
+        }
 
         boolean feedsTable() {
             return feedsTable;
@@ -236,58 +296,61 @@ final class SiteStage {
             if (equals(live) && window > last + SLACK_WINDOWS) servingFrom = window;
             busy = true;
             last = window;
+            movedNanos = loop.nanos();
         }
 
-        /** {@code released} is called once the batches are no longer held. */
-        void compute(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
-            if (!feedsTable) run(sealed, urgent, released);
-            else
-                missed.addTo(sealed, stream, whole -> run(whole, urgent, released), () -> {
-                    released.run();
-                    gone();
-                });
-        }
-
-        private void run(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
-            if (worker.isStopped()) {
-                released.run();
-                return;
-            }
+        /** {@code released} is called once the batches are no longer held. False if the stage has ended. */
+        boolean hold(Runnable released) {
             release = released;
-            if (equals(old)) replays.add(1);
-            List<KeyRange> ranges = outlets.ranges();
-            Consumer<Fold.Rest> complete = rest -> {
-                if (rest.frame() instanceof Frame frame) publish(frame);
-                else
-                    work.run(
-                            urgent,
-                            sealed.window(),
-                            rest.scanned(),
-                            rest.batches(),
-                            (runner, unscanned) -> encoders(runner, sealed, unscanned, ranges),
-                            parts -> publish(Frame.of(sealed.window(), ranges, parts)));
-            };
-            if (fold instanceof Fold begun && begun.window == sealed.window()) {
-                fold = null;
-                begun.end(
-                        sealed.batches(),
-                        hasLateRows(sealed) ? null : new Fold.Terms(ranges, coverageOf(sealed)),
-                        complete);
-            } else complete.accept(new Fold.Rest(null, null, sealed.batches()));
+            if (worker.isStopped()) letGo();
+            else if (equals(old)) replays.add(1);
+            return !worker.isStopped();
         }
 
-        private void publish(Frame frame) {
+        void computeAlone(SealedLog.SealedWindow sealed, boolean urgent) {
+            Consumer<SealedLog.SealedWindow> run = whole -> alone.complete(whole, urgent, List.of(this));
+            if (feedsTable) missed.addTo(sealed, stream, run, this::gone);
+            else run.accept(sealed);
+        }
+
+        /** @param begun the stage's own runner with some of the rows, of which the batches have the rest */
+        void finishAlone(
+                SealedLog.SealedWindow sealed, boolean urgent, SiteWork.@Nullable Scanned begun, List<Batch> batches) {
+            List<KeyRange> ranges = outlets.ranges();
+            work.run(
+                    urgent,
+                    sealed.window(),
+                    begun,
+                    batches,
+                    (runner, rest) -> enveloped(runner.encoders(sealed.window(), rest, ranges), runner, sealed, ranges),
+                    parts -> publish(Frame.of(sealed.window(), ranges, parts)));
+        }
+
+        /** {@code read} is called once it no longer needs the shared scan. */
+        void finishFrom(SealedLog.SealedWindow sealed, boolean urgent, OpenWindow scan, Runnable read) {
+            sharedWindows.add(1);
+            movedNanos = loop.nanos();
+            List<KeyRange> ranges = outlets.ranges();
+            worker.run(
+                    urgent,
+                    sealed.window(),
+                    () -> work.use(
+                            runner -> enveloped(runner.peek(scan, sealed.window(), ranges), runner, sealed, ranges)),
+                    parts -> {
+                        read.run();
+                        publish(Frame.of(sealed.window(), ranges, parts));
+                    });
+        }
+
+        void publish(Frame frame) {
             outlets.publish(frame);
             worker.endWindow();
             finish();
         }
 
-        private boolean hasLateRows(SealedLog.SealedWindow sealed) {
-            return feedsTable && !sealed.arrivals().isEmpty();
-        }
-
-        private Coverage coverageOf(SealedLog.SealedWindow sealed) {
-            return Coverage.of(site, partition.zone(), stream, sealed, isOnlyTrio);
+        /** When it last began or ended a step of its work. */
+        long movedNanos() {
+            return movedNanos;
         }
 
         boolean isBusy() {
@@ -304,23 +367,23 @@ final class SiteStage {
             work.prepare(this::finish);
         }
 
-        private List<Supplier<byte[]>> encoders(
-                SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
-            List<Supplier<byte[]>> rows = runner.encoders(sealed.window(), unscanned, ranges);
+        private List<byte[]> enveloped(
+                List<Supplier<byte[]>> rows, SiteRunner runner, SealedLog.SealedWindow sealed, List<KeyRange> ranges) {
             List<byte[]> late = hasLateRows(sealed) ? runner.runLate(sealed.arrivals()) : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();
             Coverage coverage = coverageOf(sealed);
             return IntStream.range(0, ranges.size())
-                    .<Supplier<byte[]>>mapToObj(range ->
-                            () -> FrameEnvelope.ofPart(coverage, rows.get(range).get(), lateParts, range)
-                                    .encode())
+                    .mapToObj(range -> FrameEnvelope.ofPart(
+                                    coverage, rows.get(range).get(), lateParts, range)
+                            .encode())
                     .toList();
         }
 
         private void finish() {
             busy = false;
+            movedNanos = loop.nanos();
             letGo();
             idle.run();
         }

@@ -12,10 +12,10 @@ import dev.braid.replica.output.Outlets;
 import dev.braid.replica.run.StageContext;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class SiteStages {
     /** However far ingest is ahead, only this many windows that consoles wait for are in memory, beside the newest. */
     private static final int MOST_OLD_WINDOWS = 3;
+
+    /** A window goes to a shared scan if a stage wants it, and one in so many of the group besides. */
+    private static final int READERS_SHARE = 3;
 
     /** Who waits for an old window. Each has its own share of those windows, so that none can keep another from it. */
     private enum Demand {
@@ -52,6 +55,7 @@ public final class SiteStages {
     private final SealedLog log;
     private final SequencedMap<Partition, SiteStage> stages = new LinkedHashMap<>();
     private final Map<Demand, Integer> heldWindows = new EnumMap<>(Demand.class);
+    private final ScanGroups groups;
     private final Previewer previewer;
     private boolean pumpDue;
 
@@ -59,7 +63,8 @@ public final class SiteStages {
         this.context = context;
         this.site = site;
         this.log = log;
-        previewer = new Previewer(context.loop(), log, stages.values());
+        groups = new ScanGroups(context, stages.values());
+        previewer = new Previewer(context.loop(), log, stages.values(), groups);
         log.watch(this::pump);
         log.watch(previewer::follow);
     }
@@ -82,9 +87,13 @@ public final class SiteStages {
     }
 
     public void keepOnly(Predicate<Partition> kept) {
-        for (Partition partition : List.copyOf(stages.keySet()))
-            if (!kept.test(partition))
-                Objects.requireNonNull(stages.remove(partition)).close();
+        List<SiteStage> ended = stages.values().stream()
+                .filter(stage -> !kept.test(stage.partition))
+                .toList();
+        stages.values().removeAll(ended);
+        ended.forEach(SiteStage::close);
+        ended.forEach(groups::remove);
+        if (!ended.isEmpty()) pumpSoon();
     }
 
     public FrameStreams.@Nullable Source open(StreamName name, FrameStreams.Outlet outlet) {
@@ -113,10 +122,14 @@ public final class SiteStages {
     /** Starts on whatever is both wanted and sealed. */
     private void pump() {
         long sealedBefore = log.sealedBefore();
+        groups.revise(sealedBefore);
         var live = new LinkedHashMap<Read, List<SiteStage.Track>>();
+        var turns = new HashMap<ScanGroup, Long>();
         for (SiteStage stage : stages.values()) {
             long window = stage.nextLive(sealedBefore);
-            if (window == Outlets.NONE) continue;
+            if (window == Outlets.NONE
+                    || window != turns.computeIfAbsent(groups.of(stage), group -> nextLive(group, sealedBefore)))
+                continue;
             live.computeIfAbsent(new Read(window, stage.stream), _ -> new ArrayList<>())
                     .add(stage.live);
         }
@@ -126,6 +139,16 @@ public final class SiteStages {
             boolean started = true;
             while (started) started = startOld(demand);
         }
+    }
+
+    /** The stages of a group take each live window together. If each began when it could, they would stop sharing just when they are behind. */
+    private long nextLive(ScanGroup group, long sealedBefore) {
+        List<SiteStage> members = group.isShared() ? groups.inStep(group) : group.stages;
+        if (members.stream().anyMatch(stage -> stage.live.isBusy())) return Outlets.NONE;
+        return members.stream()
+                .mapToLong(stage -> stage.nextLive(sealedBefore))
+                .min()
+                .orElse(Outlets.NONE);
     }
 
     private boolean startOld(Demand demand) {
@@ -171,7 +194,19 @@ public final class SiteStages {
                 held.accept(-1);
                 pumpSoon();
             };
-            for (SiteStage.Track track : tracks) track.compute(window, urgent, released);
+            var byGroup = new LinkedHashMap<ScanGroup, List<SiteStage.Track>>();
+            for (SiteStage.Track track : tracks)
+                if (track.hold(released))
+                    byGroup.computeIfAbsent(groups.of(track.stage()), _ -> new ArrayList<>())
+                            .add(track);
+            byGroup.forEach((group, readers) -> {
+                // A shared scan does the work of all its stages, which a few of them would not repay.
+                if (group.isShared()
+                        && (group.hasBegun(read.window, read.window)
+                                || READERS_SHARE * (readers.size() - 1) >= group.stages.size()))
+                    group.complete(window, urgent, readers);
+                else readers.forEach(track -> track.computeAlone(window, urgent));
+            });
         };
         Runnable gone = () -> tracks.forEach(SiteStage.Track::gone);
         if (tracks.stream().anyMatch(SiteStage.Track::feedsTable))

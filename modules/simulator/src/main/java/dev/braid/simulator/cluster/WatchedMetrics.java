@@ -15,6 +15,8 @@ public final class WatchedMetrics implements Metrics {
             "braid_ingest_given_up_total",
             "braid_overlay_rejected_datagrams_total",
             "braid_replica_rebuilds_total",
+            "braid_site_windows_shared_total",
+            "braid_site_stages_set_apart_total",
             "braid_replica_starts_total");
 
     private final Census census;
