@@ -83,3 +83,25 @@ while a window waited. Without that, the old trio was idle, and noticed the froz
 
 A link knows only how long an answer has been owed, so the failure can't be dated back. Instead a peer's failure is now no excuse at all, since the lease already has the time to fail over.
 That seed is within 11 s like the rest.
+
+## Late rows that were left
+
+**Agents behind nginx.** `late-rows/held-agents-behind-nginx` had failed once under load, with 33 late rows, and its logs were gone. We suspected the proxy's tries. But the script wrote rows, with their times, from the moment
+at which it launched the agents. With 30 busy loops on its four cores for their first 9 s, 249 rows were late, all from before the freeze, and each agent said why: they were over 5 s old when it first read them.
+33 rows are what three agents that start in 5.55 s would lose. The script now waits until the site awaits all three. We can't prove that the first failure was this one.
+
+**A forwarded probe that held a window for 15 s,** before the lease. The same script now gives 10,049 ms, and `ProbeHabitsTest` pins that in virtual time.
+
+**Heads-ups** could make a lease 5.5 s, and now 5. A declaration still can, since the interface promises `grace` and the declared time.
+
+**A close that outlives its batch** was [proved lost by the number of its batches](window-closing.md#a-close-that-outlives-its-batch), which others could make up. We had tried to note the keys, and the greeting grew too large.
+But the close already has a fingerprint, and no proof of a *loss* is needed. A seal without a vote had just its batches on all three disks, so any *difference* from the merged set shows that there was none. `Model` now checks that
+in both directions. A dispute's loser leaves the set at different moments at each member, so where there may be one, the number still decides.
+
+We then meant to call the rest a limit that no design removes, and could not write down the two histories. A test showed why. A member that has not heard of a new source judges the window without it, and closes on the word of a peer that has the batch.
+If that peer loses its disk, and the taker its power, the one close that is left matches what is left. That stays a known issue.
+
+| Cure, on paper | Why not yet |
+| --- | --- |
+| Judge again whenever an awaited source hasn't covered a closed window | A roster that is rebuilt from marks can await a source that had lapsed. That would give a window two seals. |
+| A member's word that it has judged counts only at a peer that holds the batches which it judged by | Sound, we believe. It adds a fetch to closing whenever rosters differ, and needs a model with a source in it. |

@@ -74,7 +74,6 @@ class ClosingAcrossRestartsTest {
     }
 
     @Test
-    @ExpectedToFail(because = "A close notes only how many batches it had", with = "its late windows")
     void norDoesOneWhoseNumberOtherBatchesMakeUp() {
         for (int run = 32; run < 120; run++) {
             var other = new TestSite(run).start();
@@ -91,6 +90,29 @@ class ClosingAcrossRestartsTest {
                         .as("its late windows in run %d", run)
                         .isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(because = "The one close that is left has all the batches that are left", with = "its late windows")
+    void norOneByAMemberThatHadNotHeardOfTheSource() {
+        for (int i = 0; i < 6; i++) site.addProbe(1, false);
+        long from = Windows.startMillis(site.run(15_000).runToPhase(300).window());
+        site.wires.cut(site.ids.get(2), site.ids.get(0));
+        var receipt = (SaveOutcome.Saved) site.save(2, TestSite.batch("new", from - 1, from, false, 0));
+        assertThat(receipt.openFromMillis()).isEqualTo(from);
+        Batch batch = TestSite.batch("new", from, from + 1000, true, 1);
+        site.runToPhase(990).world.machines().forEach(machine -> machine.disk().syncNanos = 80_000_000);
+        site.machine(0).disk().syncNanos = 1_000_000;
+        site.run(60).send(2, TestSite.STREAM, batch, _ -> {});
+        site.run(30).machine(2).losePower();
+        site.machine(1).kill();
+        site.machine(1).disk().wipe();
+        site.heal();
+        site.world.machines().forEach(machine -> machine.disk().syncNanos = 1_000_000);
+        site.world.machines().forEach(Machine::start);
+        assertThat(SavingTest.late(site.run(2000).save(2, batch)))
+                .as("its late windows")
+                .isEmpty();
     }
 
     /** Member 0 is dead. */

@@ -83,13 +83,13 @@ public final class Votes {
     }
 
     /**
-     * A close may outlive an unacknowledged batch that it rested on. The last windows to have lost one are judged again, and
-     * so wait for its source. That is safe only with proof of the loss: a seal that needed no vote had its batches on three
-     * disks, and any other takes account of the votes.
+     * A close may outlive an unacknowledged batch that it rested on. The last windows that may have lost one are judged again, and
+     * so wait for its source. That is safe only if a close differs from what the merge has found: a seal that needed no vote had
+     * just its batches on all three disks, and any other takes account of the votes.
      */
     public void reconsiderBaselessCloses() {
         long window = ledger.closedBefore();
-        while (window > ledger.sealedBefore() && hasLostABatch(window - 1)) window--;
+        while (window > ledger.sealedBefore() && differsFromItsClose(window - 1)) window--;
         ledger.judgeAgainFrom(window);
     }
 
@@ -131,9 +131,13 @@ public final class Votes {
         return instances.computeIfAbsent(window, _ -> new Instance(window, loop.nanos()));
     }
 
-    private boolean hasLostABatch(long window) {
-        Instance instance = instances.get(window);
-        return instance != null && unions.storedOnTime(window) < size(instance.closedWith);
+    private boolean differsFromItsClose(long window) {
+        if (!(instances.get(window) instanceof Instance instance && instance.closedWith instanceof BatchSet closedWith))
+            return false;
+        // The loser of a dispute leaves a set at some members before their closes, and at others after.
+        return unions.mayHaveLosers(window, ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS)
+                ? unions.storedOnTime(window) < closedWith.size()
+                : !unions.onTime(window).matches(closedWith);
     }
 
     private static int size(@Nullable BatchSet set) {

@@ -58,7 +58,8 @@ final class Model {
         Member me = state.members[self];
         if (mayStore(me) && !me.holds()) step(self, (_, next) -> next.mark = me.closed ? State.LATE : State.ON_TIME);
         if (!isReady(me)) return;
-        // The loss of some other batch shows that there was no unanimous seal, as State.misleads checks for this one.
+        // A difference in some other batch shows that there was no unanimous seal, as State.misleads checks for this
+        // one.
         boolean judgesAgain = me.reborn && me.closed && !(state.unanimous && has(Rule.JUDGE_AGAIN_ONLY_AFTER_A_LOSS));
         if (judgesAgain && !me.holds()) step(self, (_, next) -> next.mark = State.INHERITED);
         if (!me.closed && me.promised > 0) step(self, (_, next) -> next.closed = true);

@@ -79,10 +79,10 @@ final class State {
         return (onTimeReceipt || sealedWith) && !held ? "a batch is lost" : null;
     }
 
-    /** Whether a merged member lacks the batch of a seal that needed no vote, and would take that for proof of none. */
+    /** Whether a merged member's set differs from a seal that needed no vote, which it would take for proof of none. */
     boolean misleads() {
         for (Member member : members)
-            if (unanimous && sealedWith && member.pulled == BOTH && !member.counts()) return true;
+            if (unanimous && member.pulled == BOTH && member.counts() != sealedWith) return true;
         return false;
     }
 
