@@ -1,6 +1,7 @@
 about: Probes join, leave, die and fall silent, with batches that straddle windows.
 probes:
   spread_ms: 250
+  naive_pct: 0
   groups:
     - {within: "*", pct: 10, does: join, at: 4}
     - {within: "*", pct: 10, does: leave, at: 8}

@@ -47,8 +47,8 @@ def scenario(c):
     rising = iter(range(2000, 10**6, 100))
     for name, declared, then, most_ms, *last in [
             ("dead", 0, lambda *_: 0, 500), ("dead-of-0.6", 500, lambda *_: 0, 1000), ("dead-undeclared", None, lambda *_: 0, 10_000),
-            ("asks-500", 0, tell(c.nodes, failover_ms=500), 1000), ("asks-for-ever", 0, tell(c.nodes), 5500), ("asks-ahead", 0, tell(c.nodes[1:2], ahead=9000), 5500),
-            ("asks-ever-more", 0, lambda name, _: tell(c.nodes, failover_ms=min(5000, next(rising)))(name, _), 5500),
+            ("asks-500", 0, tell(c.nodes, failover_ms=500), 1000), ("asks-for-ever", 0, tell(c.nodes), 5000), ("asks-ahead", 0, tell(c.nodes[1:2], ahead=9000), 5000),
+            ("asks-ever-more", 0, lambda name, _: tell(c.nodes, failover_ms=min(5000, next(rising)))(name, _), 5000),
             ("declares-and-asks", 5000, tell(c.nodes), 5500), ("undeclared-and-asks", None, tell(c.nodes), 10_000),
             ("refused", 0, tell(c.nodes, failover_ms=5001), 500), ("stranger", 0, tell(c.nodes), 0.1), ("has-ended", 0, tell(c.nodes), 0.1, True),
             ("creeps", 0, lambda name, send: send(1), None), ("creeps-and-asks", 0, lambda name, send: (send(1), tell(c.nodes)(name, send)), 8500)]:

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Three agents send through the manual's nginx settings, and one node freezes for 20 s. No row may be lost, and no window late.
 --control: no freeze. --direct: the same freeze, with agents that have the nodes' own addresses. --python: probe.py in place of each agent."""
+import re
 from rig import *
 
 PYTHON = "--python" in sys.argv
@@ -33,6 +34,8 @@ def scenario(c):
             for name in agents: c.processes[name].stdin.write('{"k": 1, "x": 1}\n' if PYTHON else f"{now()},1,1\n"); sent += 1
             time.sleep(0.05)
 
+    # Rows that wait over 5 s for an agent to start are late by the agent's own rule.
+    need(eventually(lambda: re.search(r"^braid_ingest_awaited_sources\S* 3\b", c.call("ams-1", "/metrics")[1], re.M), 60), "the senders did not start")
     feed(12)
     windows = c.seen["ams-1", "q"]
     need(windows and windows[-1]["rows"][0]["n"] and not c.behind(), "no rows arrive: " + open("agent-0.log").read()[-300:])

@@ -10,6 +10,9 @@ public record HeadsUp(SourceId source, long until, int failoverMillis) {
     /** As for a batch. */
     public static final long MOST_AHEAD_MILLIS = Intake.MAX_AHEAD_MILLIS;
 
+    /** No heads-up makes a lease longer than this. */
+    public static final long LONGEST_LEASE_MILLIS = 5000;
+
     public static HeadsUp read(WireReader in) {
         return new HeadsUp(SourceId.read(in), in.varint(), in.bounded(Ingest.MOST_FAILOVER_MILLIS));
     }

@@ -74,14 +74,14 @@ class HeadsUpTest {
     }
 
     @Test
-    void noNumberOfHeadsUpsHoldsAWindowForOverFiveSecondsMore() {
+    void noNumberOfHeadsUpsHoldsAWindowForOverFiveSeconds() {
         TestSite site = warning(new TestSite(1), 9);
         Probe probe = site.probes.getFirst();
         long window = site.runToPhase(400).window();
         probe.vanish();
         for (int turn = 0; turn < 200; turn++)
             site.run(100).sendHeadsUp(turn % 3, probe.name, Long.MAX_VALUE / 2, Ingest.MOST_FAILOVER_MILLIS);
-        assertThat(site.worstDelayMillis(window)).isBetween(5500L, 5530L);
+        assertThat(site.worstDelayMillis(window)).isBetween(5000L, 5030L);
         assertThat(site.worstDelayMillis(window + 6)).isLessThan(8);
     }
 

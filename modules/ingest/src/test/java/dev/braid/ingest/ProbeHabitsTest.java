@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -107,6 +108,26 @@ class ProbeHabitsTest {
         site.addProbe(1, false).batchMillis = 6000;
         long window = site.run(20_000).window();
         assertThat(site.run(40_000).worstDelayMillis(window)).isLessThan(520);
+    }
+
+    @Test
+    void aForwardedProbeThatDiesBesideAFrozenMemberCostsItsLease() {
+        for (int frozen = 1; frozen < 6; frozen += 2) {
+            var site = new TestSite(frozen, 6);
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
+            site.start();
+            for (int i = 0; i < 24; i++) site.addProbe(0, false).takesTurns = i % 6 == 0;
+            site.run(13_000).machine(frozen).pause();
+            long window = site.run(15_000).window();
+            Probe forwarded = site.probes.stream()
+                    .filter(probe ->
+                            !probe.takesTurns && site.trioOf(probe.name).name().equals("ams+2"))
+                    .findFirst()
+                    .orElseThrow();
+            forwarded.vanish();
+            assertThat(site.run(20_000).sealed.get("ams+2").get(window).atMillis() - Windows.endMillis(window))
+                    .isBetween(10_000L, 10_100L);
+        }
     }
 
     @Test

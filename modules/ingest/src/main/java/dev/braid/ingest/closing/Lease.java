@@ -1,5 +1,6 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.wire.Windows;
 
@@ -110,7 +111,8 @@ final class Lease {
     }
 
     private long shortMillis(long window) {
-        return source.stream.graceMillis() + Math.max(bindingMillis(), askedMillis(window));
+        long grace = source.stream.graceMillis();
+        return Math.max(grace + bindingMillis(), Math.min(grace + askedMillis(window), HeadsUp.LONGEST_LEASE_MILLIS));
     }
 
     private int askedMillis(long window) {
