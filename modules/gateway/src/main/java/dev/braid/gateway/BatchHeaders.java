@@ -44,12 +44,12 @@ record BatchHeaders(
         return type != null && type.regionMatches(true, 0, BINARY_TYPE, 0, BINARY_TYPE.length());
     }
 
-    /** A source that declares 0 offers each batch to two nodes at once. */
     private static int failoverMillis(@Nullable String header) {
         if (header == null) return 0;
         try {
             int millis = Integer.parseInt(header);
-            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS) return Math.max(1, millis);
+            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS)
+                return Math.max(Ingest.LEAST_FAILOVER_MILLIS, millis);
         } catch (NumberFormatException _) {
             // It gets the same refusal as a number out of range.
         }

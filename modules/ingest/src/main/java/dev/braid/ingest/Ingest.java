@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's part in every trio that it belongs to. */
 public interface Ingest extends IngestCondition {
-    /** The longest failover time that a source may declare. */
-    int MOST_FAILOVER_MILLIS = StreamDefinition.MOST_FAILOVER_MILLIS;
+    /** The failover times that a source may declare. The least stands for 0, which here means none. */
+    int LEAST_FAILOVER_MILLIS = 1, MOST_FAILOVER_MILLIS = StreamDefinition.MOST_FAILOVER_MILLIS;
 
     /** The loops that read and parse this node's requests. */
     interface Readers {

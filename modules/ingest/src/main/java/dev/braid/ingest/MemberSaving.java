@@ -115,6 +115,8 @@ final class MemberSaving {
 
     /** Only for a member that has merged with its core.peers. */
     void save(Offer offer, Consumer<SaveOutcome> reply) {
+        // A source that declares 0 sends a heads-up first, and only after several ticks.
+        if (offer.failoverMillis() != Ingest.LEAST_FAILOVER_MILLIS) ticker.mayBeHedged();
         if (offer.batch().isStamped())
             stamper.save(
                     offer.stream(),

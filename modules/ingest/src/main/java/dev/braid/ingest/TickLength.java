@@ -54,16 +54,16 @@ final class TickLength {
     }
 
     /**
-     * @param taken how many batches this member took in the tick
+     * @param impatient how many of the batches that this member took in the tick may be hedged
      * @param tickNanos how long the first of them waited for its end
      * @param roundNanos from then to the last receipt
      */
-    void noteRound(int taken, long tickNanos, long roundNanos) {
+    void noteRound(int impatient, long tickNanos, long roundNanos) {
         long slowNanos = SLOW_RECEIPT_MILLIS * MILLI_NANOS;
         // After a round that is slow by itself, as in a pause, no shorter tick would have helped.
         boolean wasTooLong = roundNanos < slowNanos && tickNanos + roundNanos > slowNanos;
         cheapestNanos = Math.clamp(
-                cheapestNanos + STEP_NANOS - (wasTooLong ? STEP_NANOS * taken / ROUND_COST : 0),
+                cheapestNanos + STEP_NANOS - (wasTooLong ? STEP_NANOS * impatient / ROUND_COST : 0),
                 LONGEST_BY_RATE_MILLIS * MILLI_NANOS,
                 LONGEST_MILLIS * MILLI_NANOS);
     }

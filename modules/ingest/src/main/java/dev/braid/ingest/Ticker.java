@@ -24,7 +24,7 @@ final class Ticker {
     }
 
     /** A block whose receipts are being timed. */
-    private record Round(int taken, long beginNanos, long endNanos, long sentNanos) {}
+    private record Round(int impatient, long beginNanos, long endNanos, long sentNanos) {}
 
     private static final long MILLI_NANOS = 1_000_000, NONE = Long.MIN_VALUE;
     private static final int BOTH_PEERS = 3;
@@ -43,6 +43,7 @@ final class Ticker {
     private long heldUntilNanos;
     private long syncNanos = NONE;
     private int taken;
+    private int impatient;
     private boolean hasCopiesToSync;
 
     /** The peers whose blocks the next sync will cover, one bit each. */
@@ -62,6 +63,11 @@ final class Ticker {
         length.countBatches(1);
         taken++;
         pulse.wake();
+    }
+
+    /** Notes a request whose source may send it again if the receipt is a little slow. */
+    void mayBeHedged() {
+        impatient++;
     }
 
     /** Notes batches from a peer. */
@@ -88,7 +94,7 @@ final class Ticker {
     void flush(boolean awaitsAnswers, boolean isSealing) {
         long now = loop.nanos();
         for (TrioPeer peer : peers) peer.flushUrgent();
-        if (!awaitsAnswers) taken = 0;
+        if (!awaitsAnswers) taken = impatient = 0;
         if (phase == Phase.IDLE && (hasBlock() || hasCopiesToSync)) begin(now);
         if (phase == Phase.GATHERING && now - endNanos >= 0) end(now);
         if (phase == Phase.SENDING) send(now);
@@ -103,7 +109,7 @@ final class Ticker {
 
     void timeRound(Receipts receipts) {
         if (round == null || (!receipts.isIdle() && receipts.oldestNanos() - round.sentNanos <= 0)) return;
-        length.noteRound(round.taken, round.endNanos - round.beginNanos, loop.nanos() - round.endNanos);
+        length.noteRound(round.impatient, round.endNanos - round.beginNanos, loop.nanos() - round.endNanos);
         round = null;
     }
 
@@ -139,11 +145,11 @@ final class Ticker {
             peer.send(Item.END_OF_BLOCK);
             peer.flush();
         }
-        if (round == null && taken > 0) round = new Round(taken, beginNanos, endNanos, now);
+        if (round == null && taken > 0) round = new Round(impatient, beginNanos, endNanos, now);
         lastEndNanos = now;
         // Batches that came in company are probably followed by more.
         if (taken > 1 && length.nanos() > 0) begin(Math.min(now, endNanos + length.nanos() / 2));
-        taken = 0;
+        taken = impatient = 0;
     }
 
     private void sync(boolean isSealing, long now) {

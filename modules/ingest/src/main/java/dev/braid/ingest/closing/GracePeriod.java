@@ -130,6 +130,10 @@ public final class GracePeriod {
         boolean timed = lookIsDue;
         if (!polls.takeNews() && !timed) return null;
         lookIsDue = false;
+        // Sources that take turns are missing from every window at first, and no lease is shorter than a grace.
+        Source first = roster.firstUncovered();
+        if (nowMillis + LOOK_MILLIS < Windows.endMillis(window) + first.stream.graceMillis()
+                && first.releasedThroughWindow < window) return null;
         List<Source> uncovered = roster.uncovered(window);
         var pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
@@ -138,7 +142,7 @@ public final class GracePeriod {
         if (verdict.millis() <= 0) {
             if (uncovered.stream()
                     .anyMatch(source -> mayBeMissingFromAnEarlierSeal(source) || polls.isOnItsWay(source, window))) {
-                lookAt = Math.min(lookAt, availability.nowAt() + RETRY_MILLIS);
+                lookIn(RETRY_MILLIS);
                 return null;
             }
             LOG.info(
@@ -162,9 +166,16 @@ public final class GracePeriod {
                     example,
                     rule.allowance());
         }
-        long nextAt = availability.nowAt() + Math.min(verdict.millis(), LOOK_MILLIS);
-        lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
+        lookIn(verdict.millis());
         return null;
+    }
+
+    private void lookIn(long millis) {
+        if (millis >= lookAt - availability.nowAt()) return;
+        lookAt = availability.nowAt() + millis;
+        if (timer == null) return;
+        timer.cancel();
+        measureIn(Math.min(RETRY_MILLIS, millis));
     }
 
     /** The peers may have given up on it in a window that this member closed on their votes, or judged without it. */
@@ -228,7 +239,8 @@ public final class GracePeriod {
             pingedAt = now;
             for (TrioPeer peer : peers) peer.send(Item.PING);
         }
-        measureIn(Math.min(RETRY_MILLIS, lookAt - now));
+        // Each marker has the clients read at once. But behind busy parsers, a look has only the earlier ones to go by.
+        measureIn(Math.min(availability.readThrough.isBehindAMarker() ? RETRY_MILLIS : LOOK_MILLIS, lookAt - now));
     }
 
     private void survey(Runnable done) {

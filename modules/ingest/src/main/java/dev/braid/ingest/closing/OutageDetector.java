@@ -108,12 +108,18 @@ public final class OutageDetector {
         var tally = new Tally();
         tally.onlyPromptPeer = polls.onlyPromptPeer();
         for (Source source : roster.awaited()) {
-            if (!source.isRunning()) tally.addFinished(source);
-            else if (source.overdueMillis(at) > 0) tally.addOverdue(source);
-            if (!source.isRunning() || isGone(source, at)) continue;
-            boolean isKeptOut = source.newestUntil > admittedUntil;
-            tally.silences.add(isKeptOut ? 0 : source.overdueMillis(at));
-            tally.delays.add(isKeptOut ? 0 : delayMillis(source, nowMillis));
+            if (!source.isRunning()) {
+                tally.addFinished(source);
+                continue;
+            }
+            long silenceMillis = source.overdueMillis(at);
+            if (silenceMillis > 0) tally.addOverdue(source);
+            if (silenceMillis > 0 && isGone(source, at)) continue;
+            tally.running++;
+            if (source.newestUntil > admittedUntil) continue;
+            long delayMillis = delayMillis(source, nowMillis);
+            if (silenceMillis > 0) tally.silences.add(silenceMillis);
+            if (delayMillis > 0) tally.delays.add(delayMillis);
         }
         roster.finishedSince(window).forEach(tally::addFinished);
         last = new Count(window, at, tally);
@@ -122,16 +128,17 @@ public final class OutageDetector {
 
     /** If it is heard often, most of a long delay is a backlog that has yet to be sent, and says nothing of any queue. */
     private long delayMillis(Source source, long nowMillis) {
-        if (source.spans.habitualPauseMillis() > 0) return 0;
+        long lateMillis = nowMillis - source.newestUntil - source.spans.expectedMillis();
+        if (lateMillis <= 0 || source.spans.habitualPauseMillis() > 0) return 0;
         long usualLagMillis = Math.clamp(source.budget.leastLagMillis, 0, source.stream.graceMillis());
-        long dueMillis = source.newestUntil + source.spans.expectedMillis() + usualLagMillis;
         long turnMillis = Math.max(0, availability.nowAt() - source.heardAt);
-        return Math.min(nowMillis - dueMillis, source.stream.failoverGraceMillis() + MOST_TURNS_MISSED * turnMillis);
+        return Math.min(
+                lateMillis - usualLagMillis, source.stream.failoverGraceMillis() + MOST_TURNS_MISSED * turnMillis);
     }
 
     /** A source that has died by itself is no part of a later outage, or deaths would add up to one during a long wait. */
     private boolean isGone(Source source, long at) {
-        if (source.goneAt > source.heardAt && source.lease.heldRequests == 0) return true;
+        if (source.goneAt > source.heardAt) return true;
         long waitMillis = source.lease.longMillis();
         if (source.overdueMillis(at) < waitMillis || availability.soundMillis(source.heardAt, at) < waitMillis)
             return false;

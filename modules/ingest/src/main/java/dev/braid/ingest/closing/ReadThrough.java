@@ -108,6 +108,12 @@ public final class ReadThrough {
         return (throughNanos - originNanos) / 1_000_000;
     }
 
+    /** Whether the last marker has yet to pass the parsers. */
+    boolean isBehindAMarker() {
+        at();
+        return !markers.isEmpty();
+    }
+
     private void mark() {
         marking = true;
         markingSinceNanos = loop.nanos();

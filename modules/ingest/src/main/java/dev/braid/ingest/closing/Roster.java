@@ -430,6 +430,11 @@ public final class Roster {
         return true;
     }
 
+    /** The one that {@link #covered} has just found not to have. */
+    Source firstUncovered() {
+        return awaited.get(checked);
+    }
+
     /** Whether the sources that use this member have, once {@link #covered} has found that not all have. */
     boolean coveredHere(long window) {
         for (checkedHere = Math.max(checkedHere, checked); checkedHere < awaited.size(); checkedHere++) {

@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided. */
 public final class Tally {
-    /** For each running source, how much longer than usual it has sent nothing, and how much later than usual its next batch is. */
+    /** How much longer than usual running sources have sent nothing, and how much later than usual their next batches are, if at all. */
     final LongArrayList silences = new LongArrayList(), delays = new LongArrayList();
+
+    int running;
 
     /** The one peer that answers, if the other is quiet. Only a shard that is waiting for an answer can tell. */
     @Nullable
@@ -37,6 +39,7 @@ public final class Tally {
         silences.addAll(other.silences);
         delays.addAll(other.delays);
         if (onlyPromptPeer == null) onlyPromptPeer = other.onlyPromptPeer;
+        running += other.running;
         finished += other.finished;
         finishedAt = Math.max(finishedAt, other.finishedAt);
         outlastedAt = Math.max(outlastedAt, other.outlastedAt);
@@ -50,11 +53,12 @@ public final class Tally {
      */
     long ofHalf(LongArrayList values, long most) {
         int witnesses = finishedAt < Math.max(outlastedAt, nextToLastExplainedAt) ? 0 : finished;
+        int count = 0;
+        for (int i = 0; i < values.size(); i++) if (values.getLong(i) <= most) count++;
+        int half = (running - (values.size() - count) + witnesses + 1) / 2;
+        if (half == 0 || half > count) return 0;
         values.unstableSort(null);
-        int count = values.size();
-        while (count > 0 && values.getLong(count - 1) > most) count--;
-        int half = (count + witnesses + 1) / 2;
-        return half == 0 || half > count ? 0 : Math.max(0, values.getLong(count - half));
+        return values.getLong(count - half);
     }
 
     private void explainedAt(long at) {
