@@ -95,7 +95,7 @@ class Cluster(Faults):
             head = f"POST /v1/streams/{self.site(site)['streams'][0]}/batches HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
             requests = "".join(f"{head}Content-Length: {len(body)}\r\n\r\n{body}" for body in bodies).encode()
             with socket.create_connection(("127.0.0.1", self.ports[node])) as connection:
-                while not done.wait(0.04):
+                while not done.wait(0.02):
                     connection.sendall(requests)
                     answers = b""
                     while answers.count(b"HTTP/1.1 ") < len(bodies):
@@ -105,7 +105,7 @@ class Cluster(Faults):
         for site, trio in trios().items():
             done = threading.Event()
             threads = [spawn(flood, site, node, part, done) for part, node in enumerate(2 * trio["members"])]
-            need(eventually(lambda: trios()[site]["shards"] > 1, 120, 0.5), site + " got no shards")
+            need(eventually(lambda: "next" in trios()[site], 120, 0.5), site + " got no shards")
             done.set()
             for thread in threads:
                 thread.join(20)

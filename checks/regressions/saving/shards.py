@@ -15,12 +15,12 @@ def trio():
 
 def flood_until_sharded():
     with socket.create_connection(("127.0.0.1", c.ports["ams-1"])) as connection:
-        for turn in range(3000):
-            bodies = [json.dumps({"source": f"flood-{n}", "from": began, "until": began + 1, "last": True, "rows": []}) for n in range(turn % 10, 600, 10)]
+        for turn in range(4000):
+            bodies = [json.dumps({"source": f"flood-{n}", "from": began, "until": began + 1, "last": True, "rows": []}) for n in range(turn % 3, 600, 3)]
             connection.sendall("".join(f"POST {PATH} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {c.token}\r\nContent-Length: {len(b)}\r\n\r\n{b}" for b in bodies).encode())
             time.sleep(.02)
             connection.recv(1 << 20)
-            if turn % 50 == 0 and trio()["shards"] > 1: return
+            if turn % 50 == 0 and "next" in trio(): return
     unclear("the trio got no shards")
 
 

@@ -54,6 +54,10 @@ public record Buckets(
         return new Buckets(founders, owners, moves, newestPlan, List.copyOf(shards));
     }
 
+    public Buckets withoutShards() {
+        return new Buckets(founders, owners, moves, newestPlan, List.of());
+    }
+
     /** The first window in which a shard may have rows, or {@link Shard#UNUSED}. The site may have agreed to a move that is only planned here. */
     public long mayHaveRowsFrom(Shard shard) {
         return planned() instanceof BucketMove plan && plan.newShard().equals(shard.name())

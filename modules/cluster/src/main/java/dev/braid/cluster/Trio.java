@@ -38,6 +38,10 @@ public record Trio(
                 .toList();
     }
 
+    public boolean uses(NodeId node) {
+        return members.contains(node) || listed.contains(node) || before.contains(node);
+    }
+
     /** The member whose seat can still go back, if there is one. */
     public @Nullable NodeId heir() {
         return members.stream()

@@ -283,9 +283,9 @@ final class BatchIntake {
                         && !IngestTarget.borrowers(backend, pass).isEmpty())
                     throw new HttpError(421, "Braid-Nodes doesn't show a sender's site; name the site, as with --site");
                 IngestTarget target = IngestTarget.find(backend, pass, stream, named);
-                List<String> ownTrio = target.otherTrioOf(
-                        backend.catalog().topology(), backend.self(), parsed.batch(), named != null, exchange.secure());
                 String trio = Shard.trioOf(Ingest.shardOf(target.buckets(), parsed.batch()));
+                List<String> ownTrio = target.addressesOf(
+                        backend.catalog().topology(), backend.self(), trio, named != null, exchange.secure());
                 exchange.header("braid-batch-format", "3");
                 saveParts(
                         target,

@@ -2,14 +2,11 @@ package dev.braid.gateway;
 
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.HttpError;
-import dev.braid.ingest.Ingest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,7 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
         if (!site.streams().contains(stream.name()))
             throw backend.onceReady(new HttpError(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
         for (Trio trio : site.trios())
-            if (trio.inUse().contains(backend.self())) return new IngestTarget(site.name(), site.buckets(), stream);
+            if (trio.uses(backend.self())) return new IngestTarget(site.name(), site.buckets(), stream);
         List<NodeId> members =
                 site.trios().stream().flatMap(trio -> trio.members().stream()).toList();
         throw backend.onceReady(new HttpError(421, "the batches of " + site.name() + " are taken by " + members));
@@ -65,9 +62,8 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
      * The addresses of a source's trio, or none if this node is in it. A node of another site would take a batch that
      * names no site for its own, so only a sender that named the site hears of it.
      */
-    List<String> otherTrioOf(Topology topology, NodeId self, Batch batch, boolean namedSite, boolean secure) {
-        List<NodeId> members =
-                topology.trio(Shard.trioOf(Ingest.shardOf(buckets, batch))).members();
+    List<String> addressesOf(Topology topology, NodeId self, String trio, boolean namedSite, boolean secure) {
+        List<NodeId> members = topology.trio(trio).members();
         if (members.contains(self)) return List.of();
         return members.stream()
                 .filter(node -> serves(topology, node, topology.site(site)))

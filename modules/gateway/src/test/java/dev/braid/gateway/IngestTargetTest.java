@@ -7,8 +7,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.frame.Batch;
-import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
@@ -27,13 +25,12 @@ class IngestTargetTest {
                 topology.site("b").buckets(),
                 StreamDefinition.withDefaultGraces("s", Schema.parse("ts TIMESTAMP")));
         var self = new NodeId("b-1");
-        Batch batch = Batch.of("p", 0, 1, false, new Rows(target.stream().schema()));
-        assertThat(target.otherTrioOf(topology, self, batch, false, false))
+        assertThat(target.addressesOf(topology, self, "b+2", false, false))
                 .containsExactly("http://b-2:80", "http://b-3:80");
-        assertThat(target.otherTrioOf(topology, self, batch, true, false)).contains("http://a-1:80");
+        assertThat(target.addressesOf(topology, self, "b+2", true, false)).contains("http://a-1:80");
 
         Topology onLoan = topology.with(trio.withSeat(new NodeId("a-1"), self).lending(self, new NodeId("a-1")));
-        assertThat(target.otherTrioOf(onLoan, self, batch, true, false))
+        assertThat(target.addressesOf(onLoan, self, "b+2", true, false))
                 .containsExactly("http://b-2:80", "http://b-3:80");
     }
 

@@ -328,7 +328,9 @@ final class Seat {
                 loop,
                 carrier,
                 nodes.calls,
-                () -> shards.stream().filter(other -> other.number != number).toList());
+                () -> shards.stream()
+                        .filter(other -> other.number != number && other.isUsed())
+                        .toList());
         shard.start(others, trio, catalog, this::shardChanged);
         return shard;
     }

@@ -19,6 +19,9 @@ final class ShardLoops {
     private final Loop loop;
     private final TrioIngest.Messengers messengers;
     private final List<Further> further = new ArrayList<>();
+    /** Those that have been offered a batch. The others hold no request, and may sleep. */
+    private final List<Further> used = new ArrayList<>();
+
     private List<Runnable> waiting = new ArrayList<>();
     private volatile Ingest.Readers readers;
     /** What the other loops see of the node's readers. It may leave out bodies that were read after the last marker. */
@@ -87,7 +90,7 @@ final class ShardLoops {
 
             @Override
             public void markOtherLoops(Runnable passed) {
-                readers.markOtherLoops(() -> afterEach(further, passed));
+                readers.markOtherLoops(() -> afterEach(used, passed));
             }
         });
     }
@@ -109,12 +112,14 @@ final class ShardLoops {
 
     /** Notes that a batch is on its way to the loop with this number. */
     void offeredTo(int number) {
-        if (number > Shard.FIRST) further.get(number - Shard.FIRST - 1).offered++;
+        if (number == Shard.FIRST) return;
+        Further its = further.get(number - Shard.FIRST - 1);
+        if (its.offered++ == 0) used.add(its);
     }
 
     /** See {@link Ingest#whenTaken}. All the tasks of a pass share one round trip. */
     void whenTaken(Runnable task) {
-        if (further.isEmpty()) {
+        if (used.isEmpty()) {
             task.run();
             return;
         }
@@ -126,7 +131,9 @@ final class ShardLoops {
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
         report();
-        afterEach(further.stream().filter(each -> each.taken < each.offered).toList(), () -> {
+        var behind = new ArrayList<>(used);
+        behind.removeIf(each -> each.taken == each.offered);
+        afterEach(behind, () -> {
             tasks.forEach(Runnable::run);
             report();
         });

@@ -548,8 +548,7 @@ public final class TrioIngest implements Ingest {
     private void watchForStalls() {
         noticeStall();
         isWatchingForStalls = seats.isEmpty()
-                && Objects.requireNonNull(catalog).topology().trios().stream()
-                        .anyMatch(trio -> trio.inUse().contains(self));
+                && Objects.requireNonNull(catalog).topology().trios().stream().anyMatch(trio -> trio.uses(self));
         if (isWatchingForStalls) loop.schedule(STALL_CHECK_NANOS, this::watchForStalls);
     }
 

@@ -6,8 +6,8 @@ public interface Host {
 
     Uptime uptime();
 
-    /** Whether a loop with so much work should have others beside it. Each costs some CPU, so light work stays on one. */
-    boolean isWorthMoreLoops(long microsPerSecond);
+    /** From so much work on, a loop should share it with others. Each costs some CPU, so lighter work stays on one. */
+    int heavyMicrosPerSecond();
 
     /**
      * Starts another loop, which runs for as long as the node. Its platform has the same files and no datagrams, and its connections lead

@@ -108,6 +108,29 @@ class LayoutFaultsTest extends TrioScenario {
         await(() -> bucketsOf("s0/3") > 0);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void whileShardsAreSpare(Fault fault) {
+        long from = startProbed();
+        cluster.cores = 4;
+        world.machines().forEach(machine -> machine.heavyMicrosPerSecond = 1);
+        for (NodeId member : cluster.topology.trio("s0").members()) {
+            world.runFor(Duration.ofSeconds(3));
+            cluster.machine(member).kill();
+            cluster.machine(member).start();
+        }
+        await(() -> site("s0").shards().size() == 3);
+        world.runFor(Duration.ofSeconds(30));
+        whenCatalog(() -> true, fault, 3, 0);
+        send("POST sql", OWNERS);
+        assertGoesOn(from);
+        assertThat(site("s0").buckets().newestPlan()).isZero();
+
+        world.machines().forEach(machine -> machine.heavyMicrosPerSecond = 0);
+        await(() -> bucketsOf("s0/3") > 0);
+        assertGoesOn(from);
+    }
+
     @Test
     void aMoveToADiskThatFillsIsNotTriedAgainAtOnce() {
         long from = startProbed();

@@ -45,6 +45,9 @@ public final class Machine {
     /** What its program is told. More cores let that start more loops, and make nothing faster. */
     public Hardware hardware;
 
+    /** With several cores, and no work to speak of, 0 has its shards filled, and 1 only started. */
+    public int heavyMicrosPerSecond;
+
     /** The heap of each start of its program. */
     public LongSupplier heapBytes = () -> 384L << 20;
 

@@ -33,8 +33,8 @@ final class VirtualHost implements Host {
 
     /** So that little traffic tests as much as a lot would. */
     @Override
-    public boolean isWorthMoreLoops(long microsPerSecond) {
-        return machine.hardware.cores() > 1;
+    public int heavyMicrosPerSecond() {
+        return machine.hardware.cores() > 1 ? machine.heavyMicrosPerSecond : Integer.MAX_VALUE;
     }
 
     @Override

@@ -53,7 +53,7 @@ final class Inventory {
         var nodes = new TreeSet<NodeId>();
         for (NodeId node : leaving) {
             for (Trio trio : all.state.topology().trios())
-                if (trio.inUse().contains(node) || hasRowsOf(all.view, node, trio)) nodes.addAll(trio.members());
+                if (trio.uses(node) || hasRowsOf(all.view, node, trio)) nodes.addAll(trio.members());
             if (all.hasConsoles(node)) nodes.addAll(all.consoleNodes());
         }
         leaving.forEach(nodes::remove);

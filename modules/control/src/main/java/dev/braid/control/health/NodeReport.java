@@ -81,11 +81,11 @@ public record NodeReport(
     /**
      * See {@link TrioState}.
      *
-     * @param isBusy whether the trio's load is worth more shards here
+     * @param heavyMicros the load from which the trio should fill its shards
      */
     public record BucketNews(
-            TrioState.@Nullable Decision decision, List<Integer> loads, int ableShards, boolean isBusy) {
-        public static final BucketNews NONE = new BucketNews(null, List.of(), 1, false);
+            TrioState.@Nullable Decision decision, List<Integer> loads, int ableShards, int heavyMicros) {
+        public static final BucketNews NONE = new BucketNews(null, List.of(), 1, Integer.MAX_VALUE);
     }
 
     public BucketNews newsOf(String trio) {

@@ -5,7 +5,6 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
-import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
@@ -213,15 +212,12 @@ public final class ReportBuilder {
                 replicas.missingShares());
     }
 
-    /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */
     private NodeReport.BucketNews newsOf(TrioState trio) {
-        long micros = Trios.SIZE
-                * trio.bucketLoads().stream().mapToLong(Integer::longValue).sum();
         return new NodeReport.BucketNews(
                 trio.decision(),
                 trio.bucketLoads(),
                 trio.ableShards(),
-                platform.host().isWorthMoreLoops(micros));
+                platform.host().heavyMicrosPerSecond());
     }
 
     private NodeReport.Details details() {

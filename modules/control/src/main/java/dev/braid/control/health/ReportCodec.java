@@ -179,7 +179,7 @@ final class ReportCodec {
                 (_, decision) -> out.varint(decision.move()).bool(decision.agreed()));
         out.list(news.loads(), (_, load) -> out.varint(load))
                 .varint(news.ableShards())
-                .bool(news.isBusy());
+                .varint(news.heavyMicros());
     }
 
     private static NodeReport.BucketNews readBuckets(WireReader in) {
@@ -187,7 +187,7 @@ final class ReportCodec {
                 Fields.readOptional(in, _ -> new TrioState.Decision(in.varint(), in.bool())),
                 in.list(Fields::readInt),
                 Fields.readInt(in),
-                in.bool());
+                Fields.readInt(in));
     }
 
     private static void writeHistory(WireWriter out, HistoryGaps history) {

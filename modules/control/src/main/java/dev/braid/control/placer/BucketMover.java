@@ -76,9 +76,10 @@ final class BucketMover {
         List<Trio> able = site.trios().stream().filter(this::canAgree).toList();
         for (Trio trio : able) present = Math.max(present, Lag.sealedBefore(view, trio));
         long window = Math.max(present + BucketMove.LEAD_WINDOWS, buckets.newestPlan() + 1);
-        var balance = new BucketBalance(site, loads(site));
+        boolean isHeavy = Sharding.isHeavy(site, view);
+        var balance = new BucketBalance(isHeavy ? site : site.withBuckets(buckets.withoutShards()), loads(site));
         List<String> shards = able.stream()
-                .flatMap(trio -> buckets.shardsOf(trio.name()).stream().limit(ableShards(trio)))
+                .flatMap(trio -> buckets.shardsOf(trio.name()).stream().limit(isHeavy ? ableShards(trio) : 1))
                 .toList();
         if (!(balance.next(shards, window) instanceof BucketBalance.Choice choice)) return buckets;
         if (buckets.moves().size() >= MOST_MOVES

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the trios of a site that is no longer light all the shards that their machines have room for. {@link BucketMover} then fills them.
+ * Gives the trios of a site that is no longer light all the shards that their machines have room for. {@link BucketMover} fills them once the load is heavy.
  * They stay, so they are there when the load comes back. See journal/shards.md.
  */
 final class Sharding {
@@ -24,11 +24,13 @@ final class Sharding {
     /** Filing is two fifths of a node's work, so each shard's loop is half idle when the machine is full. */
     private static final double SHARDS_PER_CORE = 0.75;
 
+    private static final int BUSY_PERCENT = 40;
+
     private Sharding() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view) {
         List<Site> busy = state.topology().sites().stream()
-                .filter(site -> site.trios().stream().anyMatch(trio -> isBusy(trio, view)))
+                .filter(site -> hasLoad(site, view, BUSY_PERCENT))
                 .toList();
         if (busy.isEmpty()) return;
         Map<NodeId, Integer> cores = view.cores(state.topology());
@@ -49,10 +51,25 @@ final class Sharding {
         }
     }
 
-    private static boolean isBusy(Trio trio, ClusterView view) {
-        return trio.members().stream()
-                .anyMatch(member -> view.report(member) instanceof NodeReport report
-                        && report.newsOf(trio.name()).isBusy());
+    /** Each shard that has buckets costs a round of syncs and messages in every tick, so they stand empty until this holds. */
+    static boolean isHeavy(Site site, ClusterView view) {
+        return site.buckets().added().stream().anyMatch(shard -> shard.usedFromWindow() != Shard.UNUSED)
+                || hasLoad(site, view, 100);
+    }
+
+    /** Whether one of a site's trios has so many percent of a heavy load. */
+    private static boolean hasLoad(Site site, ClusterView view, int percent) {
+        for (Trio trio : site.trios()) {
+            long micros = 0, heavyMicros = Integer.MAX_VALUE;
+            for (NodeId member : trio.members())
+                if (view.report(member) instanceof NodeReport report) {
+                    NodeReport.BucketNews news = report.newsOf(trio.name());
+                    for (int load : news.loads()) micros += load;
+                    heavyMicros = Math.min(heavyMicros, news.heavyMicros());
+                }
+            if (micros >= heavyMicros * percent / 100) return true;
+        }
+        return false;
     }
 
     private static int roomAt(NodeId member, int cores, ClusterView view) {

@@ -16,8 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** This machine, and the loops that a node has started on it for its shards. */
 public final class RealHost implements Host, AutoCloseable {
-    /** One loop holds over ten times as much, and shards take half a minute to get their share. */
-    private static final long LIGHT_MICROS_PER_SECOND = 100_000;
+    /** One loop holds about eight times as much, and shards take half a minute to get their share. */
+    private static final int HEAVY_MICROS_PER_SECOND = 250_000;
 
     private static final Path UPTIME = Path.of("/proc/uptime");
 
@@ -53,8 +53,8 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
-    public boolean isWorthMoreLoops(long microsPerSecond) {
-        return microsPerSecond > LIGHT_MICROS_PER_SECOND;
+    public int heavyMicrosPerSecond() {
+        return HEAVY_MICROS_PER_SECOND;
     }
 
     @Override
