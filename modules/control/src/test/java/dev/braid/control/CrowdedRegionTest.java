@@ -7,6 +7,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Draft;
 import java.util.List;
+import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,24 @@ class CrowdedRegionTest {
         rig.run(45);
         assertThat(rig.serving(EUROPE)).isEqualTo(old);
         rig.await("the split", 15, () -> rig.serving(EUROPE).isEmpty());
+    }
+
+    @Test
+    void noSplitBeginsOrEndsWhileALaterStageStillNeedsTheOldTwinsFrames() {
+        ToLongBiFunction<Partition, NodeId> lateFinals = (slice, _) -> slice.stage() > EUROPE.stage() ? 20 : 0;
+        rig.catchUpMillis = _ -> 10_000;
+        rig.run(12);
+        rig.lagWindows = lateFinals;
+        work(150);
+        rig.run(45);
+        assertThat(replicas()).hasSize(2);
+        rig.lagWindows = (_, _) -> 0;
+        rig.await("a split to begin", 10, () -> replicas().size() > 2);
+        rig.lagWindows = lateFinals;
+        rig.run(30);
+        assertThat(rig.serving(EUROPE)).hasSize(2);
+        rig.lagWindows = (_, _) -> 0;
+        rig.await("the split", 10, () -> rig.serving(EUROPE).isEmpty());
     }
 
     @ParameterizedTest

@@ -182,10 +182,11 @@ final class Migrations {
         List<ReplicaId> ready = move.joiners().stream()
                 .filter(joiner -> mayServe(joiner, move, state, draft))
                 .toList();
-        return areEnough(move, state, ready::contains)
-                && (sizing.isUrgent(move)
-                        || move.joiners().stream()
-                                .allMatch(joiner -> ready.contains(joiner) || !fitness.isUsable(joiner.node())));
+        if (!areEnough(move, state, ready::contains)) return false;
+        boolean losesNothing = !Backlogs.wouldBeDropped(view, state, move)
+                && move.joiners().stream()
+                        .allMatch(joiner -> ready.contains(joiner) || !fitness.isUsable(joiner.node()));
+        return losesNothing || sizing.isUrgent(move);
     }
 
     /** A split has many joiners, and a dead node among them must not undo it, so one for each slice is enough. */

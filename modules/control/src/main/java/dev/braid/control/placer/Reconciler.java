@@ -152,7 +152,10 @@ final class Reconciler {
                     if (new CheckpointHolders(view, state).canStartAfresh(copy.partition()))
                         draft.replicas.remove(copy.serving(true));
         }
-        rebalancer.offer(draft, move -> begin(state, draft, budget, Need.OPTIONAL, move));
+        rebalancer.offer(
+                draft,
+                move -> !Backlogs.wouldBeDropped(view, state, move)
+                        && begin(state, draft, budget, Need.OPTIONAL, move));
     }
 
     /** A zone whose resize was given up waits twice as long each time. No other zone waits for it. */
@@ -183,7 +186,8 @@ final class Reconciler {
         if (state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
         if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
-        return resize.urgent() || (resize.parts() == 1 ? incidents.isCalm() : !incidents.wasStrained());
+        boolean isCalmEnough = resize.parts() == 1 ? incidents.isCalm() : !incidents.wasStrained();
+        return resize.urgent() || (isCalmEnough && !Backlogs.existAt(view, state, keys));
     }
 
     private static Need needOf(Sizing.Resize resize) {
