@@ -2,10 +2,14 @@ package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
+import dev.braid.agent.formats.ParcelInput;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextInput;
 import dev.braid.agent.kafka.TopicOptions;
 import dev.braid.agent.kafka.TopicReader;
+import dev.braid.agent.push.Inbox;
+import dev.braid.agent.push.ListenOptions;
+import dev.braid.agent.push.Protocol;
 import dev.braid.agent.sessions.RouteLog;
 import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
@@ -113,13 +117,17 @@ public final class AgentCommand implements Tool {
     @Nullable
     TopicOptions kafka;
 
+    @ArgGroup(exclusive = false, heading = "For prometheus and otlp:%n")
+    @Nullable
+    ListenOptions listening;
+
     private final SendProgress progress = new SendProgress(this::log);
     private final boolean isStandardInputAFile = Files.isRegularFile(Path.of("/dev/stdin"));
     private final CountDownLatch signal = new CountDownLatch(1);
     private volatile @Nullable StreamWriter sending;
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
-    private volatile @Nullable TopicReader topic;
+    private volatile @Nullable ParcelInput messages;
     private final AtomicBoolean hasSummedUp = new AtomicBoolean();
     private @Nullable FpingRounds rounds;
     private boolean isFinished;
@@ -136,7 +144,11 @@ public final class AgentCommand implements Tool {
         if (kafka != null && (print || !inputs.equals(List.of(STANDARD_INPUT))))
             throw new MalformedException("--topic goes with no other input, and without --print");
         if (kafka != null && !input.hasSeparateRecords())
-            throw new MalformedException("only jsonl and atlas can be read from Kafka");
+            throw new MalformedException("only jsonl, avro and atlas can be read from Kafka");
+        if ((listening == null) != (input.protocol() == null))
+            throw new MalformedException("--listen goes with --format prometheus or otlp");
+        if (listening != null && (print || speed != null || !inputs.equals(List.of(STANDARD_INPUT))))
+            throw new MalformedException("--listen goes with no other input, and without --print or --speed");
         if (input.targets != null) {
             if (!input.format.equals("fping") || speed != null || !inputs.equals(List.of(STANDARD_INPUT)))
                 throw new MalformedException("--targets goes with --format fping, and with no other input");
@@ -185,11 +197,14 @@ public final class AgentCommand implements Tool {
             var formats = new CopyOnWriteArrayList<Format>();
             var sender = new BatchSender(reached, site, input.stream(), sent, failoverMillis);
             StreamWriter.Listener listener = progress.listener(sent, this::flushRoutes);
-            if (kafka != null) {
-                formats.add(input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
-                var feed = new TopicFeed(formats.getLast(), layout, input.format.equals("atlas"), progress);
-                topic = new TopicReader(kafka, directory, sender, listener, feed);
-            }
+            if (kafka != null) messages = new TopicReader(kafka, directory, sender, listener, feed(layout, formats));
+            else if (listening != null && input.protocol() instanceof Protocol protocol)
+                messages = new Inbox(
+                        listening.receiver(protocol, reached.token()),
+                        directory,
+                        sender,
+                        listener,
+                        feed(layout, formats));
             try (var writer = new StreamWriter(sender, name, sent, directory, listener)) {
                 Thread others = earlier.start(spools.beside(directory, this::log));
                 sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
@@ -199,6 +214,14 @@ public final class AgentCommand implements Tool {
             }
             if (input.takesStreamsColumns()) columns.checkNoneWasLeftOut(sent, formats);
         }
+    }
+
+    private MessageFeed feed(RowLayout layout, List<Format> formats) throws IOException {
+        formats.add(
+                kafka != null && input.format.equals("avro")
+                        ? input.avro(layout.schema(), kafka.registry())
+                        : input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
+        return new MessageFeed(formats.getLast(), layout, input.format.equals("atlas"), progress);
     }
 
     /** Null while the nodes don't answer. The rows then wait in the spool until they do. */
@@ -241,7 +264,7 @@ public final class AgentCommand implements Tool {
                 var reading = new FutureTask<@Nullable Void>(() -> {
                     if (opened != null && opened.missedNews())
                         vouched(sending(layout, writer, false), writer, changes).withdrawRoutes();
-                    if (topic instanceof TopicReader reader) reader.follow(writer);
+                    if (messages instanceof ParcelInput reader) reader.follow(writer);
                     else
                         for (String each : inputs) {
                             formats.add(input.newFormat(layout.schema(), changes, speed == null));
@@ -392,7 +415,7 @@ public final class AgentCommand implements Tool {
         if (!hasSummedUp.get()) log("stopping");
         try (writer) {
             if (followedFeed instanceof VouchedInput feed) feed.end();
-            if (topic instanceof TopicReader reader) reader.stop();
+            if (messages instanceof ParcelInput reader) reader.stop();
             finish(writer);
         } catch (IOException | InterruptedException e) {
             log(String.valueOf(e.getMessage()));

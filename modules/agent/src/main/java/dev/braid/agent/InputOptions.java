@@ -1,32 +1,39 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.AtlasPings;
+import dev.braid.agent.formats.Avro;
 import dev.braid.agent.formats.BgpDump;
 import dev.braid.agent.formats.Csv;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.JsonLines;
 import dev.braid.agent.formats.Measurements;
+import dev.braid.agent.formats.OtlpMetrics;
+import dev.braid.agent.formats.RemoteWrite;
 import dev.braid.agent.formats.RisLive;
 import dev.braid.agent.formats.RouteChanges;
+import dev.braid.agent.formats.Samples;
+import dev.braid.agent.formats.SchemaRegistry;
 import dev.braid.agent.formats.TextValues;
+import dev.braid.agent.push.Protocol;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What the agent reads, and the stream that it makes of it. */
 final class InputOptions {
-    @Option(
-            names = "--format",
-            required = true,
-            paramLabel = "FORMAT",
-            description = "atlas, ris-live, bgpdump, fping, jsonl or csv.")
+    private static final String FORMATS = "atlas, ris-live, bgpdump, fping, jsonl, csv, avro, prometheus or otlp";
+
+    @Option(names = "--format", required = true, paramLabel = "FORMAT", description = FORMATS + ".")
     String format;
 
     @Option(
@@ -38,9 +45,15 @@ final class InputOptions {
 
     @Option(
             names = "--columns",
-            description = "For jsonl and csv into another stream: its columns, as in 'ts TIMESTAMP, name VARCHAR'.")
+            description = "For another stream than the default: its columns, as in 'ts TIMESTAMP, name VARCHAR'.")
     @Nullable
     String columns;
+
+    @Option(
+            names = "--field",
+            paramLabel = "COLUMN=FIELD",
+            description = "Takes a column from a field or label with another name, or from a path such as /result/rtt.")
+    Map<String, String> fields = new LinkedHashMap<>();
 
     @Option(
             names = "--time-pattern",
@@ -86,7 +99,7 @@ final class InputOptions {
     Schema schema() {
         if (isRouting() && columns != null && RouteChanges.WITHOUT_PEER.encodesLike(columns))
             return RouteChanges.WITHOUT_PEER;
-        if (!namesItsColumns()) return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
+        if (!namesItsColumns() && protocol() == null) return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
         if (columns == null && stream().equals(Measurements.STREAM)) return Measurements.SCHEMA;
         if (columns == null && stream().equals(RouteChanges.STREAM)) return RouteChanges.SCHEMA;
         if (columns == null) throw new MalformedException("give the columns of " + stream() + " with --columns");
@@ -99,17 +112,54 @@ final class InputOptions {
     /** @param keepsTimes false if the rows' times only set a replay's pace */
     Format newFormat(Schema schema, RouteChanges changes, boolean keepsTimes) {
         TextValues values = values(keepsTimes);
+        if (!fields.isEmpty() && !format.equals("jsonl") && protocol() == null)
+            throw new MalformedException("--field is for jsonl, avro, prometheus and otlp");
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
             case "ris-live" -> new RisLive(values, changes);
             case "bgpdump" -> new BgpDump(values, changes, withTable);
             case "fping" -> new Fping(values);
-            case "jsonl" -> new JsonLines(RowPrinter.withSource(schema), values);
+            case "jsonl" -> objects(schema, values);
+            case "prometheus" -> new RemoteWrite(samples(schema, values));
+            case "otlp" -> new OtlpMetrics(samples(schema, values));
+            case "avro" -> throw new MalformedException("avro is read from Kafka, so give --topic");
             case "csv" -> new Csv(RowPrinter.withSource(schema), values);
-            default ->
-                throw new MalformedException(
-                        "--format must be atlas, ris-live, bgpdump, fping, jsonl or csv, not " + format);
+            default -> throw new MalformedException("--format must be " + FORMATS + ", not " + format);
         };
+    }
+
+    Format avro(Schema schema, SchemaRegistry registry) {
+        return new Avro(registry, objects(schema, values(true)));
+    }
+
+    /** Null unless the format is sent to the agent. */
+    @Nullable
+    Protocol protocol() {
+        return switch (format) {
+            case "prometheus" -> Protocol.REMOTE_WRITE;
+            case "otlp" -> Protocol.OTLP;
+            default -> null;
+        };
+    }
+
+    private JsonLines objects(Schema schema, TextValues values) {
+        return new JsonLines(withFields(schema), values, fields);
+    }
+
+    private Samples samples(Schema schema, TextValues values) {
+        Schema filled = withFields(schema);
+        if (columns != null) return new Samples(filled, fields, values);
+        if (!schema.equals(Measurements.SCHEMA) || !Set.of("target", "source").containsAll(fields.keySet()))
+            throw new MalformedException(
+                    "without --columns, only blackbox_exporter's pings are read, and --field names only target and source");
+        return new Samples(null, fields, values);
+    }
+
+    private Schema withFields(Schema schema) {
+        Schema filled = RowPrinter.withSource(schema);
+        for (String column : fields.keySet())
+            if (filled.indexOf(column) < 0) throw new MalformedException("--field: the stream has no column " + column);
+        return filled;
     }
 
     TextValues values(boolean keepsTimes) {
@@ -126,7 +176,7 @@ final class InputOptions {
 
     /** Whether a record's rows don't depend on the records before it. */
     boolean hasSeparateRecords() {
-        return format.equals("jsonl") || format.equals("atlas");
+        return format.equals("jsonl") || format.equals("avro") || format.equals("atlas");
     }
 
     /** Whether the rows are to have whatever columns the stream has gained. */
@@ -135,7 +185,7 @@ final class InputOptions {
     }
 
     private boolean namesItsColumns() {
-        return format.equals("jsonl") || format.equals("csv");
+        return format.equals("jsonl") || format.equals("csv") || format.equals("avro");
     }
 
     boolean isRouting() {

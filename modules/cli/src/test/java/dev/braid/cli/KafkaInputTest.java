@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import dev.braid.platform.FreePorts;
+import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +18,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -26,6 +30,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +50,7 @@ class KafkaInputTest {
     private RealCluster site;
     private Admin admin;
     private KafkaProducer<String, String> producer;
+    private String format = "jsonl";
     private int rows;
     private long first;
 
@@ -146,7 +152,53 @@ class KafkaInputTest {
             agent.destroy();
             agent.waitFor();
 
-            assertThat(saved()).isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+            int inJson = rows;
+            readAvroThroughAKill();
+
+            assertThat(saved(inJson))
+                    .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+        }
+    }
+
+    private void readAvroThroughAKill() throws Exception {
+        String schema = """
+                {"type": "record", "name": "Ping", "fields": [{"name": "to", "type": "string"},
+                  {"name": "result", "type": {"type": "record", "name": "Result", "fields": [{"name": "rtt", "type": "long"}]}}]}""";
+        var registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/schemas/ids/1", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            new ObjectMapper().writeValue(exchange.getResponseBody(), Map.of("schema", schema));
+        });
+        registry.start();
+        format = "avro";
+        try (var bytes = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker),
+                new StringSerializer(),
+                new ByteArraySerializer())) {
+            for (int run = 0; run < 2; run++) {
+                Process agent = agent(
+                        "heir",
+                        "--registry=http://127.0.0.1:" + registry.getAddress().getPort(),
+                        "--field=target=to",
+                        "--field=rtt_us=/result/rtt");
+                for (int i = 0; i < 8; i++) {
+                    var record = new ByteArrayOutputStream();
+                    record.write(new byte[] {0, 0, 0, 0, 1});
+                    var out = EncoderFactory.get().directBinaryEncoder(record, null);
+                    out.writeString("192.0.2.7");
+                    out.writeLong(++rows);
+                    ends[0] = bytes.send(new ProducerRecord<>("pings", 0, "k" + rows, record.toByteArray()))
+                                    .get()
+                                    .offset()
+                            + 1;
+                    if (i == 5) awaitSaved(agent);
+                }
+                if (run == 0) kill(agent);
+                else awaitSaved(agent);
+                agent.destroy();
+                agent.waitFor();
+            }
+        } finally {
+            registry.stop(0);
         }
     }
 
@@ -168,7 +220,7 @@ class KafkaInputTest {
         new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
     }
 
-    private List<Integer> saved() throws Exception {
+    private List<Integer> saved(int inJson) throws Exception {
         long last = System.currentTimeMillis() / 1000 + 1;
         Thread.sleep(3000);
         site.outputOf("export", "measurements", "all.jsonl", "--from=" + first, "--to=" + last);
@@ -176,7 +228,8 @@ class KafkaInputTest {
         for (String line : Files.readAllLines(directory.resolve("all.jsonl")))
             new ObjectMapper().readTree(line).findParents("rtt_us", saved);
         assertThat(saved)
-                .filteredOn(row -> row.path("rtt_us").asInt() % 10 == 0)
+                .filteredOn(row -> row.path("rtt_us").asInt() % 10 == 0
+                        && row.path("rtt_us").asInt() <= inJson)
                 .allMatch(row -> row.path("ts").asLong() < (first + 10) * 1000);
         return saved.stream().map(row -> row.path("rtt_us").asInt()).sorted().toList();
     }
@@ -222,7 +275,7 @@ class KafkaInputTest {
     private Process agent(String name, String... more) throws Exception {
         ProcessBuilder agent = site.braid(
                 "agent",
-                "--format=jsonl",
+                "--format=" + format,
                 "--key=target",
                 "--token-file=token",
                 "--to=" + site.url(0) + "," + site.url(1) + "," + site.url(2),

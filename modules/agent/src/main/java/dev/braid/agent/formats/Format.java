@@ -48,6 +48,11 @@ public interface Format {
 
     void read(BufferedReader text, Sink sink) throws IOException;
 
+    /** Reads one message of an input that has separate ones. */
+    default void read(byte[] message, Sink sink) throws IOException {
+        TextInput.read(message, this, sink);
+    }
+
     /** Whether the input has had values for this column, which the format wasn't told of. Any thread may ask. */
     default boolean hasPassedOver(String column) {
         return false;

@@ -1,14 +1,19 @@
 package dev.braid.agent.formats;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.Type;
 import dev.braid.frame.UnknownFields;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,22 +27,51 @@ public final class JsonLines implements Format {
     private final Schema schema;
     private final TextValues values;
 
+    private final Map<String, FieldPath> paths = new HashMap<>();
+
+    /** @param isOptional whether a record may lack it. Otherwise a misspelt path would make every value null. */
+    private record FieldPath(JsonPointer pointer, boolean isOptional) {
+        static FieldPath of(String text) {
+            String path = text.replaceFirst("\\?$", "");
+            return new FieldPath(
+                    path.startsWith("/")
+                            ? JsonPointer.compile(path)
+                            : JsonPointer.empty().appendProperty(path),
+                    text.endsWith("?"));
+        }
+
+        JsonNode in(JsonNode object) {
+            JsonNode value = object;
+            for (JsonPointer rest = pointer; !rest.matches() && !value.isNull(); rest = rest.tail())
+                value = value.isArray() ? value.path(rest.getMatchingIndex()) : value.path(rest.getMatchingProperty());
+            if (value.isMissingNode() && !isOptional) throw new MalformedException("it has no " + pointer);
+            return value;
+        }
+    }
+
     public JsonLines(Schema schema, TextValues values) {
+        this(schema, values, Map.of());
+    }
+
+    /** @param fieldsOfColumns for some columns, another field's name or a JSON Pointer */
+    public JsonLines(Schema schema, TextValues values, Map<String, String> fieldsOfColumns) {
+        fieldsOfColumns.forEach((column, field) -> paths.put(column, FieldPath.of(field)));
         this.schema = schema;
         this.values = values;
     }
 
     @Override
     public void read(BufferedReader text, Sink sink) throws IOException {
-        Records.objects(text, sink, object -> {
-            var row = new ArrayList<@Nullable Object>();
-            for (Field field : schema.fields()) row.add(value(object, field));
-            for (Map.Entry<String, JsonNode> other : object.properties())
-                if (UnknownFields.isUnknown(other.getKey(), schema)
-                        && !other.getValue().isNull()
-                        && unknownNames.size() < MOST_UNKNOWN_NAMES) unknownNames.add(other.getKey());
-            sink.row(row);
-        });
+        Records.objects(text, sink, object -> read(object, sink));
+    }
+
+    void read(JsonNode object, Sink sink) throws IOException {
+        var row = new ArrayList<@Nullable Object>();
+        for (Field field : schema.fields()) row.add(value(object, field));
+        for (Map.Entry<String, JsonNode> other : object.properties())
+            if (isUnknown(other.getKey()) && !other.getValue().isNull() && unknownNames.size() < MOST_UNKNOWN_NAMES)
+                unknownNames.add(other.getKey());
+        sink.row(row);
     }
 
     @Override
@@ -45,22 +79,40 @@ public final class JsonLines implements Format {
         return unknownNames.contains(column);
     }
 
+    private boolean isUnknown(String field) {
+        if (!UnknownFields.isUnknown(field, schema)) return false;
+        for (FieldPath path : paths.values()) if (field.equals(path.pointer.getMatchingProperty())) return false;
+        return true;
+    }
+
+    /** Only Avro has binary fractions, which may not be finite. */
+    private static Number numberOf(JsonNode value) {
+        return value.isDouble() || value.isFloat()
+                ? Double.valueOf(value.asText())
+                : TextValues.plainNumber(value.asText());
+    }
+
     private static boolean couldBeFor(Field column, JsonNode value) {
         return !column.name().equals("ts") || value.isContainerNode() || UnknownFields.couldBeTime(value.asText());
     }
 
     private @Nullable Object value(JsonNode object, Field field) {
-        JsonNode value = object.path(field.name());
-        if (value.isMissingNode() && !field.added() && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
+        FieldPath path = paths.get(field.name());
+        JsonNode value = path != null ? path.in(object) : object.path(field.name());
+        if (value.isMissingNode()
+                && path == null
+                && !field.added()
+                && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
             for (Map.Entry<String, JsonNode> other : object.properties())
-                if (UnknownFields.isUnknown(other.getKey(), schema) && couldBeFor(field, other.getValue()))
+                if (isUnknown(other.getKey()) && couldBeFor(field, other.getValue()))
                     throw new MalformedException(UnknownFields.complaint(other.getKey(), field.name()));
         if (value.isContainerNode()) throw new MalformedException(field.name() + " must be a single value");
         if (value.isMissingNode() || value.isNull()) return null;
+        if (value instanceof POJONode held && held.getPojo() instanceof Instant time)
+            return field.type().equals(Type.TIMESTAMP) ? (Object) time.toEpochMilli() : time.toString();
         return switch (field.type().kind()) {
             case VARCHAR -> value.asText();
-            case BIGINT, DECIMAL, DOUBLE ->
-                value.isNumber() ? TextValues.plainNumber(value.asText()) : values.parse(field, value.asText());
+            case BIGINT, DECIMAL, DOUBLE -> value.isNumber() ? numberOf(value) : values.parse(field, value.asText());
             case TIMESTAMP, BOOLEAN, INET, CIDR -> values.parse(field, Records.plainText(value));
         };
     }

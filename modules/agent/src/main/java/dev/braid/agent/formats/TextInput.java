@@ -39,7 +39,7 @@ public final class TextInput {
     }
 
     /** One message of a live input, of which there are too many for a file's buffers. */
-    public static void read(byte[] message, Format format, Format.Sink sink) throws IOException {
+    static void read(byte[] message, Format format, Format.Sink sink) throws IOException {
         String text = decoder(sink).decode(ByteBuffer.wrap(message)).toString();
         try {
             read(new BufferedReader(new StringReader(text), text.length() + 1), format, sink);

@@ -7,7 +7,7 @@ import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
 
 /** The JDK takes joined files that are cut within a later header for whole ones. A whole one ends with the size of its last part. */
-final class WholeGzip extends GZIPInputStream {
+public final class WholeGzip extends GZIPInputStream {
     private final Tail tail;
 
     private static final class Tail extends FilterInputStream {
@@ -32,7 +32,7 @@ final class WholeGzip extends GZIPInputStream {
         }
     }
 
-    WholeGzip(InputStream bytes) throws IOException {
+    public WholeGzip(InputStream bytes) throws IOException {
         this(new Tail(bytes));
     }
 

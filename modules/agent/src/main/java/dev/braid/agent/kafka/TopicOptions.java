@@ -1,5 +1,10 @@
 package dev.braid.agent.kafka;
 
+import dev.braid.agent.formats.SchemaRegistry;
+import dev.braid.platform.PropertiesFile;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -27,4 +32,13 @@ public final class TopicOptions {
     @Option(names = "--kafka-settings", paramLabel = "FILE", description = "Client properties, such as for TLS.")
     @Nullable
     Path settings;
+
+    @Option(names = "--registry", paramLabel = "URL", description = "For avro: the schema registry.")
+    @Nullable
+    URI registry;
+
+    public SchemaRegistry registry() throws IOException {
+        if (registry == null) throw new MalformedException("name the schema registry with --registry");
+        return new SchemaRegistry(registry, PropertiesFile.read(settings).getProperty("basic.auth.user.info"));
+    }
 }

@@ -1,6 +1,6 @@
 package dev.braid.agent.kafka;
 
-import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.ParcelInput;
 import dev.braid.client.BatchSender;
 import dev.braid.client.Parcel;
 import dev.braid.client.RefusedException;
@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -33,20 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Saves each row of a topic once, a {@link Parcel} at a time. It commits a parcel's label to the group before it sends the parcel,
  * and the next commit moves the offsets past it. So any agent can go on from the group alone. See journal/kafka-parcels.md.
  */
-public final class TopicReader {
-    /** How records become rows. */
-    public interface Feed {
-        /** Finds the rows in one record's value. */
-        void parse(byte[] value, Format.Sink rows) throws IOException;
-
-        /** @param recordMillis when the row became known */
-        void add(List<@Nullable Object> values, long recordMillis, Parcel parcel);
-
-        void skipped(MalformedException cause);
-
-        void log(String message);
-    }
-
+public final class TopicReader implements ParcelInput {
     private interface Step {
         void take() throws IOException, ExecutionException, InterruptedException;
     }
@@ -87,7 +73,7 @@ public final class TopicReader {
         if (!Objects.requireNonNull(tenure).hasOwnSpool) endPredecessor(Objects.requireNonNull(start));
     }
 
-    /** Returns only after {@link #stop}. */
+    @Override
     public void follow(StreamWriter writer) throws IOException, InterruptedException {
         try {
             writer.pause();
@@ -108,6 +94,7 @@ public final class TopicReader {
     }
 
     /** Waits a while for the last parcel, so that the offsets show all that is saved. */
+    @Override
     public void stop() throws InterruptedException {
         isStopping = true;
         if (!ended.await(STOPPING_SECONDS, TimeUnit.SECONDS)) feed.log("the next run finishes the last records");

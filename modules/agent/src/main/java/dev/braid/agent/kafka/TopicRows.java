@@ -1,6 +1,7 @@
 package dev.braid.agent.kafka;
 
 import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.ParcelInput;
 import dev.braid.client.Parcel;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -40,10 +41,10 @@ final class TopicRows {
     private final Tenure tenure;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final String topic;
-    private final TopicReader.Feed feed;
+    private final ParcelInput.Feed feed;
     private final Queue<Step> steps = new ArrayDeque<>();
 
-    TopicRows(Tenure tenure, String topic, Map<Integer, Place> from, TopicReader.Feed feed) {
+    TopicRows(Tenure tenure, String topic, Map<Integer, Place> from, ParcelInput.Feed feed) {
         this.tenure = tenure;
         this.topic = topic;
         this.feed = feed;
@@ -137,6 +138,11 @@ final class TopicRows {
                 }
 
                 @Override
+                public void remark(String message) {
+                    feed.log(message);
+                }
+
+                @Override
                 public void bad(MalformedException cause) {
                     skip(record.partition(), record.offset(), cause);
                 }
@@ -145,8 +151,8 @@ final class TopicRows {
     }
 
     private void skip(int partition, long offset, MalformedException cause) {
-        feed.skipped(
-                new MalformedException(topic + "-" + partition + ", offset " + offset + ": " + cause.getMessage()));
+        feed.skipped(new MalformedException(
+                "Kafka: " + topic + "-" + partition + ", offset " + offset + ": " + cause.getMessage()));
     }
 
     private void passLoss(TopicPartition partition, OffsetOutOfRangeException loss) {
@@ -155,7 +161,7 @@ final class TopicRows {
         Place next;
         if (wanted < oldest) {
             feed.skipped(new MalformedException(
-                    partition + ", offsets " + wanted + " to " + (oldest - 1) + ": they expired unread"));
+                    "Kafka: " + partition + ", offsets " + wanted + " to " + (oldest - 1) + ": they expired unread"));
             next = new Place(oldest, 0, null);
         } else if (loss instanceof LogTruncationException cut
                 && cut.divergentOffsets().get(partition) instanceof OffsetAndMetadata fork) {

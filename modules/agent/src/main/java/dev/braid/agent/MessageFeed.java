@@ -1,8 +1,7 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
-import dev.braid.agent.formats.TextInput;
-import dev.braid.agent.kafka.TopicReader;
+import dev.braid.agent.formats.ParcelInput;
 import dev.braid.client.Parcel;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -10,10 +9,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** @param isFeed whether a row's time is when it became known, whatever time it brings */
-record TopicFeed(Format format, RowLayout layout, boolean isFeed, SendProgress progress) implements TopicReader.Feed {
+record MessageFeed(Format format, RowLayout layout, boolean isFeed, SendProgress progress) implements ParcelInput.Feed {
     @Override
     public void parse(byte[] value, Format.Sink rows) throws IOException {
-        TextInput.read(value, format, rows);
+        format.read(value, rows);
     }
 
     @Override
@@ -25,7 +24,7 @@ record TopicFeed(Format format, RowLayout layout, boolean isFeed, SendProgress p
 
     @Override
     public void skipped(MalformedException cause) {
-        progress.skip("Kafka: " + cause.getMessage());
+        progress.skip(String.valueOf(cause.getMessage()));
     }
 
     @Override

@@ -1,0 +1,47 @@
+# Requests that are pushed to the agent
+
+## The problem
+
+A trial user could not connect Prometheus or OpenTelemetry. Both push, and send a request again after a 5xx or no reply. So the agent must answer only when the rows are safe, and count a repeat once, also if it was killed in between.
+A sample is a second or so old when it comes, so its row is [moved to the present](../docs/sending.md#a-rows-time). The repeat's rows would get other times, and no site could tell that they are the same.
+
+## Options
+
+These were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Pass each request on as a one-off, with its digest as the key | No state, and any agent can take a repeat. But a repeat that comes 6 s later has old rows, which keep their times, so it is another request and counts again. Keys also last only 5 minutes. |
+| Keep every sample's own time | The site then knows a repeat by its rows, but nearly all of them are late. |
+| Add the rows to the spool, and note the digest | Those are two files, and late rows are more. A crash between them loses or doubles rows. |
+| Store each request, answer, and read the store like a topic | Sound, but the answer would mean one disk. |
+| **[Parcels](kafka-parcels.md), with a file in the place of Kafka's offsets** | Chosen |
+
+A parcel's label and its requests are synced before it is sent. The next run asks the site whether the parcel's batch was saved, and sends what was not as late rows. Only then does it listen, and it knows each request by its digest, with how many of its rows are saved.
+I first meant to store only the digests, and wait for the repeats. But a parcel has several senders' rows in one batch, of which the site saves one version, so all must be packed again together.
+
+That is three syncs a parcel. If they take longer than `grace`, the agent holds its window, as a slow commit to Kafka does.
+
+[The check](../checks/regressions/connectors/pushed-rows-count-once.py) kills the agent six times, twice while no receipt can come. Two seeds held, with about 12,000 rows each. With the site's answer inverted on purpose, it found 800 rows doubled.
+In those runs every open parcel had been saved, so the other branch rests on `KafkaInputTest`, which shares its code.
+
+## Bounds
+
+- 8 MiB of OTLP can be four million empty messages, each of which the library makes an object. So the fields are counted first, by the library's own descriptors.
+- Avro's reader makes a list of the length that a record claims, and nulls take no bytes. Its limits are system properties. So the agent walks the schema itself, over the library's decoder, and counts the values.
+- Prometheus has no Java library for remote write. Its four messages are read with protobuf's `CodedInputStream`.
+
+## Speed
+
+[push.py](../benchmarks/collectors/push.py), once each, with the agent on one core of a machine whose load was about twice its cores:
+
+| | Rows a second | CPU for each |
+| --- | --- | --- |
+| Remote write | 231,000 | 3.05 µs |
+| OTLP | 150,000 | 5.30 µs |
+
+The target is 200,000. OTLP misses it by a quarter, and at that cost a whole core would give 189,000. I have not profiled it; it reads each request twice, and copies the attributes for each point. Avro has not been timed.
+
+## Not done
+
+OTLP's JSON, histograms, and remote write 2.0 are refused. Nobody else has read this against the specifications, and no real schema registry has been tried.

@@ -1,0 +1,89 @@
+package dev.braid.agent.formats;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A {@code WriteRequest} of Prometheus's remote write 1.0, once it is unpacked. Exemplars and metadata are no samples. */
+public final class RemoteWrite extends MessageFormat {
+    /** Says that a series has ended. */
+    private static final long STALE = 0x7ff0000000000002L;
+
+    // A tag is a field's number and its wire type.
+    private static final int SERIES = 1 << 3 | 2;
+    private static final int LABEL = 1 << 3 | 2, SAMPLE = 2 << 3 | 2, HISTOGRAM = 4 << 3 | 2;
+    private static final int NAME = 1 << 3 | 2, TEXT = 2 << 3 | 2;
+    private static final int VALUE = 1 << 3 | 1, TIME = 2 << 3;
+
+    private record Sample(long bits, long millis) {}
+
+    private final Samples samples;
+
+    public RemoteWrite(Samples samples) {
+        this.samples = samples;
+    }
+
+    @Override
+    public void read(byte[] message, Sink sink) throws IOException {
+        var in = CodedInputStream.newInstance(message);
+        try {
+            for (int tag; (tag = in.readTag()) != 0; )
+                if (tag == SERIES) readSeries(in, sink);
+                else in.skipField(tag);
+        } catch (InvalidProtocolBufferException e) {
+            throw new MalformedException("it is no WriteRequest: " + e.getMessage());
+        }
+    }
+
+    private void readSeries(CodedInputStream in, Sink sink) throws IOException {
+        var labels = new HashMap<String, String>();
+        var found = new ArrayList<Sample>();
+        boolean hasHistograms = false;
+        int outer = in.pushLimit(in.readRawVarint32());
+        for (int tag; (tag = in.readTag()) != 0; )
+            switch (tag) {
+                case LABEL -> readLabel(in, labels);
+                case SAMPLE -> found.add(readSample(in));
+                default -> {
+                    hasHistograms |= tag == HISTOGRAM;
+                    in.skipField(tag);
+                }
+            }
+        in.popLimit(outer);
+        String metric = labels.getOrDefault("__name__", "");
+        if (hasHistograms) sink.bad(new MalformedException(metric + ": a native histogram can't be a row"));
+        for (Sample sample : found)
+            if (sample.bits != STALE)
+                samples.add(metric, labels, sample.millis, Double.longBitsToDouble(sample.bits), sink);
+    }
+
+    private static void readLabel(CodedInputStream in, Map<String, String> labels) throws IOException {
+        String name = "", text = "";
+        int outer = in.pushLimit(in.readRawVarint32());
+        for (int tag; (tag = in.readTag()) != 0; )
+            switch (tag) {
+                case NAME -> name = in.readStringRequireUtf8();
+                case TEXT -> text = in.readStringRequireUtf8();
+                default -> in.skipField(tag);
+            }
+        in.popLimit(outer);
+        if (!text.isEmpty()) labels.put(name, text);
+    }
+
+    private static Sample readSample(CodedInputStream in) throws IOException {
+        long bits = 0, millis = 0;
+        int outer = in.pushLimit(in.readRawVarint32());
+        for (int tag; (tag = in.readTag()) != 0; )
+            switch (tag) {
+                case VALUE -> bits = in.readFixed64();
+                case TIME -> millis = in.readInt64();
+                default -> in.skipField(tag);
+            }
+        in.popLimit(outer);
+        return new Sample(bits, millis);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.braid.agent.formats;
+
+import dev.braid.frame.Field;
+import dev.braid.frame.NetText;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Makes rows of metrics' samples. */
+public final class Samples {
+    /** Stands for an attribute that is a list or bytes. No valid text is a lone surrogate. */
+    static final String NO_SINGLE_VALUE = "\uDC80";
+
+    private static final String PING = "probe_icmp_duration_seconds";
+
+    private final @Nullable Schema schema;
+    private final Map<String, String> labelsOfColumns;
+    private final TextValues values;
+
+    /** @param schema with {@code source}, or null for the {@link Measurements} in blackbox_exporter's pings */
+    public Samples(@Nullable Schema schema, Map<String, String> labelsOfColumns, TextValues values) {
+        this.schema = schema;
+        this.labelsOfColumns = labelsOfColumns;
+        this.values = values;
+    }
+
+    void add(String metric, Map<String, String> labels, long millis, Number value, Format.Sink sink)
+            throws IOException {
+        try {
+            if (schema != null) sink.row(row(schema, metric, labels, millis, value));
+            else if (metric.equals(PING) && "rtt".equals(labels.get("phase"))) sink.row(ping(labels, millis, value));
+        } catch (MalformedException e) {
+            sink.bad(new MalformedException(metric + ": " + e.getMessage()));
+        }
+    }
+
+    private List<@Nullable Object> row(
+            Schema columns, String metric, Map<String, String> labels, long millis, Number value) {
+        var row = new ArrayList<@Nullable Object>(columns.size());
+        for (Field field : columns.fields())
+            row.add(
+                    labelsOfColumns.get(field.name()) instanceof String label
+                            ? valueOf(field, labels.get(label))
+                            : switch (field.name()) {
+                                case "ts" -> millis;
+                                case "metric" -> metric;
+                                case "value" -> value;
+                                default -> valueOf(field, labels.get(field.name()));
+                            });
+        return row;
+    }
+
+    private @Nullable Object valueOf(Field field, @Nullable String label) {
+        if (label == null) return null;
+        if (label.equals(NO_SINGLE_VALUE)) throw new MalformedException(field.name() + " must be a single value");
+        // A program wrote it, so a point is a decimal point.
+        return field.type().equals(Type.DOUBLE) || field.type().kind() == Type.Kind.DECIMAL
+                ? numberOf(label)
+                : values.parse(field, label);
+    }
+
+    private static Number numberOf(String label) {
+        return label.equals("+Inf") ? (Number) Double.POSITIVE_INFINITY : TextValues.plainNumber(label);
+    }
+
+    /** The exporter gives a lost ping no time, which reads as 0. */
+    private List<@Nullable Object> ping(Map<String, String> labels, long millis, Number value) {
+        String label = labelsOfColumns.getOrDefault("target", "instance");
+        if (!(labels.get(label) instanceof String target)) throw new MalformedException("it has no label " + label);
+        double seconds = value.doubleValue();
+        if (!Double.isFinite(seconds) || seconds < 0) throw new MalformedException(value + " s is no round trip");
+        var row = new ArrayList<>(Measurements.row(
+                millis,
+                NetText.address(target),
+                seconds == 0 ? null : BigDecimal.valueOf(seconds).movePointRight(3)));
+        row.add(labels.get(labelsOfColumns.getOrDefault("source", "source")));
+        return row;
+    }
+}

@@ -1,0 +1,143 @@
+package dev.braid.agent.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
+import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Avro's own library writes the records. The registry is a mock. */
+class AvroTest {
+    private static final String RESULT = """
+            {"type": "record", "name": "Result", "fields": [
+              {"name": "rtt", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}},
+              {"name": "hops", "type": {"type": "array", "items": "string"}}]}""";
+    private static final String PING = """
+            {"type": "record", "name": "Ping", "fields": [
+              {"name": "ts", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+              {"name": "kind", "type": {"type": "enum", "name": "Kind", "symbols": ["icmp", "udp"]}},
+              {"name": "share", "type": "float"},
+              {"name": "tags", "type": {"type": "map", "values": "int"}},
+              {"name": "nothing", "type": {"type": "array", "items": "null"}},
+              {"name": "result", "type": ["null", "Result"]}]}""";
+    private static final String HEAD = "{\"ts\": 1500000, \"kind\": \"udp\", \"share\": 0.1, \"nothing\": [], ";
+    private static final String ANSWERED = HEAD + """
+            "tags": {"ttl": -7}, "result": {"Result": {"rtt": "\\u0001\\u0001", "hops": ["a", "é"]}}}""";
+
+    private final List<String> got = new ArrayList<>();
+    private final Format.Sink sink = new Format.Sink() {
+        @Override
+        public void row(List<Object> values) {
+            got.add(values.toString());
+        }
+
+        @Override
+        public void bad(MalformedException cause) {
+            got.add(cause.getMessage());
+        }
+    };
+    private HttpServer registry;
+    private JsonLines objects;
+    private Avro avro;
+    private int outage;
+
+    @BeforeEach
+    void start() throws IOException {
+        Map<String, ?> pages = Map.of(
+                "/r/schemas/ids/7",
+                Map.of("schema", PING, "references", List.of(Map.of("subject", "a b", "version", 2))),
+                "/r/subjects/a b/versions/2",
+                Map.of("schema", RESULT));
+        registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            Object page = pages.get(exchange.getRequestURI().getPath());
+            boolean isKnown = "Basic dTpw".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(outage-- > 0 ? 503 : !isKnown ? 401 : page == null ? 404 : 200, 0);
+            new ObjectMapper().writeValue(exchange.getResponseBody(), page);
+        });
+        registry.start();
+        objects = new JsonLines(
+                Schema.parse("ts TIMESTAMP, kind VARCHAR, share DOUBLE, ttl BIGINT, rtt DECIMAL(18, 2), hop VARCHAR"),
+                new TextValues(null, ZoneOffset.UTC, true),
+                Map.of("ttl", "/tags/ttl?", "rtt", "/result/rtt", "hop", "/result/hops/1"));
+        avro = new Avro(
+                new SchemaRegistry(
+                        URI.create("http://127.0.0.1:" + registry.getAddress().getPort() + "/r"), "u:p"),
+                objects);
+    }
+
+    @AfterEach
+    void stop() {
+        registry.stop(0);
+    }
+
+    @Test
+    void recordsAreReadOnceTheRegistryIsBack() throws IOException {
+        outage = 1;
+        avro.read(record(ANSWERED), sink);
+        avro.read(record(HEAD + "\"tags\": {}, \"result\": null}"), sink);
+        assertThat(got).containsExactly("[1500, udp, 0.1, -7, 2.57, é]", "[1500, udp, 0.1, null, null, null]");
+    }
+
+    @Test
+    void aPathThatIsMissingIsNoNull() throws IOException {
+        avro.read(record(ANSWERED.replace(", \"é\"", "")), sink);
+        objects.read(
+                "{\"ts\": 1799145600, \"kind\": \"a\", \"share\": 1, \"result\": {\"rt\": 1}}"
+                        .getBytes(StandardCharsets.UTF_8),
+                sink);
+        assertThat(got).containsExactly("it has no /result/hops/1", "line 1: it has no /result/rtt");
+    }
+
+    @Test
+    void aSchemaThatTheRegistryLacksStopsTheReading() throws IOException {
+        byte[] other = record(ANSWERED);
+        other[4] = 8;
+        assertThatThrownBy(() -> avro.read(other, sink)).hasMessageContaining("404 for schemas/ids/8");
+    }
+
+    @Test
+    void aDamagedRecordCostsOnlyItself() throws IOException {
+        avro.read(new byte[] {0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, -2, -1, -1, -1, 7}, sink);
+        assertThat(got.removeLast()).contains("over a million values");
+        var random = new Random(1);
+        byte[] sound = record(ANSWERED);
+        for (int i = 1; i <= 2000; i++) {
+            byte[] damaged = sound.clone();
+            damaged[random.nextInt(5, sound.length)] = (byte) random.nextInt();
+            avro.read(damaged, sink);
+            assertThat(got).hasSize(i);
+        }
+    }
+
+    private static byte[] record(String json) throws IOException {
+        var parser = new org.apache.avro.Schema.Parser();
+        parser.parse(RESULT);
+        var schema = parser.parse(PING);
+        Object record =
+                new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
+        var bytes = new ByteArrayOutputStream();
+        bytes.write(new byte[] {0, 0, 0, 0, 7});
+        new GenericDatumWriter<>(schema).write(record, EncoderFactory.get().directBinaryEncoder(bytes, null));
+        return bytes.toByteArray();
+    }
+}
