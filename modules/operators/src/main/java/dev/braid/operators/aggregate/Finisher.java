@@ -1,5 +1,6 @@
 package dev.braid.operators.aggregate;
 
+import java.util.function.IntPredicate;
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Casts;
 import dev.braid.operators.plan.AggregateCall;
@@ -22,15 +23,22 @@ public final class Finisher {
     private final long[] counts = new long[Chunk.ROWS];
 
     public Finisher(Aggregation aggregation) {
+        this(aggregation, _ -> true);
+    }
+
+    /** Gives nulls for the calls that aren't needed. */
+    public Finisher(Aggregation aggregation, IntPredicate isNeeded) {
         recipes = aggregation.recipes();
         results = Chunk.blankColumns(aggregation.resultTypes());
+        for (int c = 0; c < results.length; c++)
+            if (!isNeeded.test(c)) results[c] = Vector.constant(results[c].type(), null);
     }
 
     /** Good until the next call and while the states are. */
     public Vector[] finish(Chunk states) {
         var values = new Vector[results.length];
         for (int c = 0; c < values.length; c++)
-            values[c] = finish(recipes.get(c), states, results[c].reset(states.size()));
+            values[c] = results[c].isConstant() ? results[c] : finish(recipes.get(c), states, results[c].reset(states.size()));
         return values;
     }
 
@@ -72,6 +80,11 @@ public final class Finisher {
         long[] carries =
                 sums.isTally() ? Vector.ONES : states.column(recipe.value() + 1).values();
         long[] values = out.values();
+        if (toLong && !mean && Vector.anyBits(carries, states.size()) == 0) {
+            System.arraycopy(lows, 0, values, 0, states.size());
+            for (int i = 0; i < states.size(); i++) if (counts[i] <= 0) out.setNull(i);
+            return;
+        }
         for (int i = 0; i < states.size(); i++) {
             if (counts[i] <= 0) out.setNull(i);
             else if (toLong && carries[i] == 0) values[i] = mean ? lows[i] / counts[i] : lows[i];

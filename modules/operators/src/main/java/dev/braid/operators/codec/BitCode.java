@@ -1,5 +1,6 @@
 package dev.braid.operators.codec;
 
+import dev.braid.operators.vector.Vector;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -32,9 +33,7 @@ final class BitCode {
     private final int[] lengthCounts = new int[Long.SIZE + 1];
 
     void write(long[] numbers, int count, WireWriter out) {
-        long all = 0;
-        for (int i = 0; i < count; i++) all |= numbers[i];
-        int longest = length(all);
+        int longest = length(Vector.anyBits(numbers, count));
         int choice = choose(numbers, count, longest);
         int width = choice & ~GAMMA;
         out.u8(choice);

@@ -86,10 +86,12 @@ final class BitLanes implements LaneCoder {
         return saved > STEP_SAMPLES;
     }
 
+    /** The subtraction gets the loop vector instructions. If it overflows, the offsets are only larger. */
     private static long least(long[] values, int count) {
-        long least = values[0];
-        for (int i = 0; i < count; i++) if (values[i] < least) least = values[i];
-        return least;
+        long first = values[0];
+        long below = 0;
+        for (int i = 0; i < count; i++) below = Math.min(below, values[i] - first);
+        return first + below;
     }
 
     private static void takeOffsets(long[] values, int count, long least, int shift, long[] offsets) {

@@ -159,15 +159,13 @@ public final class FrameReader {
             }
             if (residuals == null) residuals = new Residuals(new Forecast(of), coder());
             var states = new Chunk(block, count);
-            int counted = residuals.forecast.rowsColumn();
-            if (counted >= 0) read(keys + counted, count, null);
-            boolean isForetold = residuals.begin(states);
+            boolean isForetold = residuals.readRows(states, in);
             for (int c : residuals.forecast.order())
                 if (isForetold && residuals.forecast.dependsOnRows(c)) {
                     readNulls(block[c].reset(count), count);
                     residuals.read(c, states, in);
                     check(block[c], count);
-                } else if (c != counted) block[c] = read(keys + c, count, residuals.rows());
+                } else if (!isForetold || c != residuals.forecast.rowsColumn()) block[c] = read(keys + c, count, residuals.rows());
             return block;
         }
 

@@ -72,12 +72,12 @@ public final class FrameWriter implements Sink {
             return;
         }
         if (residuals == null) residuals = new Residuals(new Forecast(of), coder);
-        boolean isForetold = residuals.begin(states);
+        boolean isForetold = residuals.writeRows(states, out);
         for (int c : residuals.forecast.order())
             if (isForetold && residuals.forecast.dependsOnRows(c)) {
                 writeNulls(states.column(c), count);
                 residuals.write(c, states, out);
-            } else write(states.column(c), count, residuals.rows());
+            } else if (!isForetold || c != residuals.forecast.rowsColumn()) write(states.column(c), count, residuals.rows());
     }
 
     private void write(Vector column, int count, long @Nullable [] rows) {
@@ -132,7 +132,7 @@ public final class FrameWriter implements Sink {
 
     private void writeNulls(Vector column, int count) {
         long[] nulls = column.nulls();
-        boolean anyNull = (nulls[0] | Vector.varyingBits(nulls, count)) != 0;
+        boolean anyNull = Vector.anyBits(nulls, count) != 0;
         out.bool(anyNull);
         if (anyNull) coder.write(nulls, count, out);
     }

@@ -36,6 +36,10 @@ final class Residuals {
     private final int[][] classes = new int[3][Chunk.ROWS];
 
     private final int[] sizes = new int[classes.length];
+    /** A bit for each group that hasn't just one row. */
+    private final long[] marks = new long[Chunk.ROWS / Long.SIZE];
+
+    private boolean listedOnes;
     private int severalCount;
     private long[] rows = Vector.ONES;
 
@@ -44,17 +48,58 @@ final class Residuals {
         this.coder = coder;
     }
 
-    /** Begins a block, of which only the count of rows need be known. Says whether enough of its groups are small. */
-    boolean begin(Chunk states) {
+    /** Begins a block with its count of rows. Says whether enough of its groups are small, and if not writes that column no further. */
+    boolean writeRows(Chunk states, WireWriter out) {
+        int count = begin(states);
+        severalCount = listSeveral(rows, count, several);
+        sortIntoClasses(count);
+        boolean isForetold = sizes[2] <= count * 3 / 4;
+        out.bool(isForetold);
+        if (!isForetold || forecast.rowsColumn() < 0) return isForetold;
+        for (int i = 0; i < severalCount; i++) marks[several[i] >>> 6] |= 1L << several[i];
+        out.packed(marks, Math.ceilDiv(count, Long.SIZE), 0, Long.BYTES);
+        Vector.gather(rows, several, severalCount, some);
+        if (severalCount > 0) coder.write(some, severalCount, out);
+        return true;
+    }
+
+    boolean readRows(Chunk states, WireReader in) {
+        if (forecast.rowsColumn() >= 0) states.column(forecast.rowsColumn()).reset(states.size());
+        int count = begin(states);
+        if (!in.bool()) return false;
+        severalCount = 0;
+        if (forecast.rowsColumn() >= 0) {
+            in.packed(marks, 0, Math.ceilDiv(count, Long.SIZE), 0, Long.BYTES);
+            severalCount = listMarked(marks, 0, count, several);
+            if (severalCount > 0) coder.read(in, severalCount, some);
+            Arrays.fill(rows, 0, count, 1);
+            for (int i = 0; i < severalCount; i++) rows[several[i]] = some[i];
+        }
+        sortIntoClasses(count);
+        return true;
+    }
+
+    private int begin(Chunk states) {
         forecast.nextBlock();
+        Arrays.fill(marks, 0);
+        listedOnes = false;
         rows = forecast.rowsColumn() < 0
                 ? Vector.ONES
                 : states.column(forecast.rowsColumn()).values();
-        severalCount = listSeveral(rows, states.size(), several, classes[0]);
-        sizes[0] = states.size() - severalCount;
+        return states.size();
+    }
+
+    private void sortIntoClasses(int count) {
+        sizes[0] = count - severalCount;
         sizes[2] = listMany(rows, several, severalCount, classes[2], classes[1]);
         sizes[1] = severalCount - sizes[2];
-        return sizes[2] <= states.size() * 3 / 4;
+    }
+
+    /** The groups of one row are listed only if they are needed. */
+    private int[] members(int c, int count) {
+        if (c == 0 && !listedOnes) listMarked(marks, -1, count, classes[0]);
+        listedOnes |= c == 0;
+        return classes[c];
     }
 
     /** Each group's count of rows. */
@@ -72,7 +117,7 @@ final class Residuals {
         for (int c = 0; c < classes.length; c++) {
             Signs signs = Signs.ALL_ZERO;
             if (c > 0 || hasAnyOfOneRow(values, rows, states.size())) {
-                Vector.gather(values, classes[c], sizes[c], some);
+                Vector.gather(values, members(c, states.size()), sizes[c], some);
                 signs = dropSigns(some, sizes[c]);
             }
             out.u8(signs.ordinal());
@@ -89,16 +134,29 @@ final class Residuals {
             if (signs == Signs.ALL_ZERO) continue;
             coder.read(in, sizes[c], some);
             restoreSigns(some, sizes[c], signs);
-            addAt(some, classes[c], sizes[c], values);
+            addAt(some, members(c, states.size()), sizes[c], values);
         }
     }
 
-    private static int listSeveral(long[] rows, int count, int[] several, int[] others) {
+    private static int listSeveral(long[] rows, int count, int[] several) {
         int found = 0;
         for (int i = 0; i < count; i++) {
             several[found] = i;
-            others[i - found] = i;
-            found += (int) ((1 - rows[i]) >>> 63);
+            found += (int) (isNotOne(rows[i]) >>> 63);
+        }
+        return found;
+    }
+
+    /** Negative unless it is 1. */
+    private static long isNotOne(long rows) {
+        return (rows - 1) | (1 - rows);
+    }
+
+    private static int listMarked(long[] marks, long flip, int count, int[] rows) {
+        int found = 0;
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long word = (marks[first >>> 6] ^ flip) & (-1L >>> Math.max(0, first + Long.SIZE - count));
+            for (; word != 0; word &= word - 1) rows[found++] = first + Long.numberOfTrailingZeros(word);
         }
         return found;
     }
@@ -120,18 +178,15 @@ final class Residuals {
 
     private static boolean hasAnyOfOneRow(long[] values, long[] rows, int count) {
         long any = 0;
-        for (int i = 0; i < count; i++) any |= values[i] & ~((1 - rows[i]) >> 63);
+        for (int i = 0; i < count; i++) any |= values[i] & ~(isNotOne(rows[i]) >> 63);
         return any != 0;
     }
 
     private static Signs dropSigns(long[] values, int count) {
-        long any = 0;
-        long anyNegated = 0;
-        for (int i = 0; i < count; i++) {
-            any |= values[i];
-            anyNegated |= -values[i];
-        }
+        long any = Vector.anyBits(values, count);
         if (any >= 0) return any == 0 ? Signs.ALL_ZERO : Signs.POSITIVE;
+        long anyNegated = 0;
+        for (int i = 0; i < count; i++) anyNegated |= ~(values[i] - 1);
         if (anyNegated >= 0) for (int i = 0; i < count; i++) values[i] = -values[i];
         else for (int i = 0; i < count; i++) values[i] = (values[i] << 1) ^ (values[i] >> 63);
         return anyNegated >= 0 ? Signs.NEGATIVE : Signs.BOTH;

@@ -1,5 +1,6 @@
 package dev.braid.operators.node;
 
+import java.util.function.Function;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.vector.Chunk;
@@ -29,6 +30,28 @@ public sealed interface RowStep {
         @Override
         public Chunk apply(Chunk chunk) {
             return selector.where(chunk, test(chunk), rows);
+        }
+    }
+
+    /** Keeps the groups for which a condition on their results is true, before the other results are worked out. */
+    final class Having implements RowStep {
+        private final Function<Chunk, long[]> test;
+        private final BitSet needed = new BitSet();
+        private final Selector selector = new Selector(needed);
+        private final int[] rows = new int[Chunk.ROWS];
+
+        public Having(Function<Chunk, long[]> test) {
+            this.test = test;
+        }
+
+        /** Before its first rows. */
+        public void keep(int[] columns) {
+            for (int column : columns) needed.set(column);
+        }
+
+        @Override
+        public Chunk apply(Chunk chunk) {
+            return selector.where(chunk, test.apply(chunk), rows);
         }
     }
 

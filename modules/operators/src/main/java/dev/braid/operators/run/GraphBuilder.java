@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
@@ -94,6 +95,11 @@ final class GraphBuilder {
     private final @Nullable GraphBuilder ofTables;
 
     private @Nullable GraphBuilder ofLateRows;
+
+    private record Having(RowStep.Having step, OperatorNode node) {}
+
+    /** By the merge, and the condition on its results. */
+    private final Map<List<Object>, Having> havings = new HashMap<>();
 
     /** A lookup, and for each of its keys the column that holds it. */
     private record Keyed(Lookup lookup, int[] keyColumns) {}
@@ -220,6 +226,8 @@ final class GraphBuilder {
             case Operator.Narrow narrow -> narrowed(index, narrow);
             case Operator.Bundle _ -> throw new IllegalArgumentException("no operator can read a bundle");
             case Operator.Values values -> add(new ValuesNode(values));
+            case Operator.Filter filter
+            when having(filter) instanceof OperatorNode node -> node;
             case Operator.Filter filter -> add(new StepNode(step(index), Chunk.EMPTY), node(filter.input()));
             case Operator.Project project -> add(new StepNode(step(index), Chunk.EMPTY), node(project.input()));
             case Operator.Finish finish ->
@@ -343,12 +351,51 @@ final class GraphBuilder {
         return node;
     }
 
+    /** Filters merged frames before it finishes them, and once for all queries with that condition. Null if it can't. */
+    private @Nullable OperatorNode having(Operator.Filter filter) {
+        if (!(operators.get(filter.input()) instanceof Operator.Finish(int own)) || types(own).isEmpty()) return null;
+        Operator.Narrow narrow = operators.get(own) instanceof Operator.Narrow it && it.presence() < 0 ? it : null;
+        int source = narrow == null ? own : narrow.input();
+        if (!mergesFrames(source)) return null;
+        int keys = types(own).size();
+        var pick = new RowStep.Pick(
+                narrow == null ? Chunk.everyRow(keys + shapes.get(own).partial().width()) : narrowedColumns(own, narrow));
+        Expr common = filter.condition()
+                .withColumns(ref -> narrow == null || ref.column() < keys
+                        ? ref
+                        : new Expr.Ref(keys + narrow.sources().get(ref.column() - keys), ref.type()));
+        Having having = havings.get(List.of(source, common));
+        if (having == null) {
+            var tested = new BitSet();
+            ExprAnalysis.markColumns(filter.condition(), tested);
+            RowStep results = finishing(own, tested);
+            Evaluator condition = Evaluator.ofCondition(filter.condition(), context);
+            var step = new RowStep.Having(groups -> condition.test(results.apply(pick.apply(groups))));
+            having = new Having(step, add(new StepNode(step, Chunk.EMPTY), node(source)));
+            havings.put(List.of(source, common), having);
+        }
+        having.step().keep(pick.columns());
+        return add(
+                new StepNode(step(filter.input()), Chunk.EMPTY), add(new StepNode(pick, Chunk.EMPTY), having.node()));
+    }
+
+    private RowStep finishing(int partial, BitSet needed) {
+        int keys = types(partial).size();
+        return new RowStep.Finish(keys, new Finisher(shapes.get(partial).partial(), call -> needed.get(keys + call)));
+    }
+
+    private int[] narrowedColumns(int index, Operator.Narrow narrow) {
+        int keys = types(index).size();
+        int[] states = shapes.get(index).partial().columnsIn(shapes.get(narrow.input()).partial(), narrow.sources());
+        int[] columns = Chunk.everyRow(keys + states.length);
+        for (int c = 0; c < states.length; c++) columns[keys + c] = keys + states[c];
+        return columns;
+    }
+
     private List<RowStep> narrowing(int index, Operator.Narrow narrow) {
         Aggregation shared = shapes.get(narrow.input()).partial();
         int keys = types(index).size();
-        int[] states = shapes.get(index).partial().columnsIn(shared, narrow.sources());
-        int[] columns = Chunk.everyRow(keys + states.length);
-        for (int c = 0; c < states.length; c++) columns[keys + c] = keys + states[c];
+        int[] columns = narrowedColumns(index, narrow);
         if (narrow.presence() < 0) return List.of(new RowStep.Pick(columns));
         var needed = new BitSet();
         for (int column : columns) needed.set(column);
@@ -411,10 +458,7 @@ final class GraphBuilder {
                         columns.set(c, new Expr.Literal(null, columns.get(c).type()));
                 yield new RowStep.Project(new Evaluator(columns, context));
             }
-            case Operator.Finish finish ->
-                new RowStep.Finish(
-                        types(finish.input()).size(),
-                        new Finisher(shapes.get(finish.input()).partial()));
+            case Operator.Finish finish -> finishing(finish.input(), needed);
             default -> throw new IllegalArgumentException("operator " + index + " keeps rows");
         };
     }

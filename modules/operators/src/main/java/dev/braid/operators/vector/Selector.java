@@ -66,7 +66,7 @@ public final class Selector {
 
     private static long sum(long[] flags, int count) {
         long sum = 0;
-        for (int i = 0; i < count; i++) sum += flags[i];
+        for (int i = 0; i < count; i++) sum += flags[i] & 1; // A bare sum gets no vector instructions.
         return sum;
     }
 

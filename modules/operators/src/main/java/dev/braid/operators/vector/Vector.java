@@ -267,6 +267,11 @@ public final class Vector {
         return varying;
     }
 
+    /** The bits that any value has. The compiler gives a bare OR no vector instructions, and that takes four times as long. */
+    public static long anyBits(long[] values, int count) {
+        return count == 0 ? 0 : values[0] | varyingBits(values, count);
+    }
+
     /** Copies another's first rows to the end of the {@code size} rows that it has. */
     public void append(int size, Vector source, int count) {
         reserve(size + count).copy(source, 0, size, count);
