@@ -1,6 +1,5 @@
 package dev.braid.operators.aggregate;
 
-import java.util.function.IntPredicate;
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Casts;
 import dev.braid.operators.plan.AggregateCall;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns states into the values of their calls. */
@@ -38,7 +38,9 @@ public final class Finisher {
     public Vector[] finish(Chunk states) {
         var values = new Vector[results.length];
         for (int c = 0; c < values.length; c++)
-            values[c] = results[c].isConstant() ? results[c] : finish(recipes.get(c), states, results[c].reset(states.size()));
+            values[c] = results[c].isConstant()
+                    ? results[c]
+                    : finish(recipes.get(c), states, results[c].reset(states.size()));
         return values;
     }
 

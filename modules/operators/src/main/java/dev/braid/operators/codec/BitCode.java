@@ -1,7 +1,7 @@
 package dev.braid.operators.codec;
 
-import dev.braid.operators.vector.Vector;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Vector;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;

@@ -26,30 +26,28 @@ public final class FrameReader {
     /** Stands in for a frame that has been read, so that it isn't kept. */
     private static final WireReader CLOSED = new WireReader(new byte[0]);
 
-    private final Vector[] blank;
     private final @Nullable Aggregation aggregation;
     private final @Nullable LaneCoder[] coders = new LaneCoder[CODINGS.length];
     private final Cursor own;
     private @Nullable Residuals residuals;
 
     /**
-     * @param blank columns of the frames' kinds
+     * @param blank columns of the frames' kinds, which become the reader's own
      * @param aggregation whose states the last of them are, if they are groups
      */
     public FrameReader(Vector[] blank, @Nullable Aggregation aggregation) {
-        this.blank = blank;
         this.aggregation = aggregation;
-        own = newCursor();
+        own = new Cursor(blank);
     }
 
     public void read(byte[] frame, Sink sink) {
-        own.open(frame);
-        while (own.hasNext()) sink.push(own.next());
+        for (Cursor cursor = open(frame); cursor.hasNext(); ) sink.push(cursor.next());
     }
 
-    /** For reading several frames side by side, on this reader's thread. */
-    public Cursor newCursor() {
-        return new Cursor(Arrays.stream(blank).map(Vector::blank).toArray(Vector[]::new));
+    /** For a reader that may stop early, or pass over blocks. One frame at a time. */
+    public Cursor open(byte[] frame) {
+        own.open(frame);
+        return own;
     }
 
     /** See {@link Vector#weight}. */
@@ -61,13 +59,6 @@ public final class FrameReader {
 
     public static boolean hasRows(byte[] frame) {
         return frame.length > FrameWriter.HEADER_BYTES;
-    }
-
-    /** Whether it has less than one full block. */
-    public static boolean isSmall(byte[] frame) {
-        var in = new WireReader(frame);
-        in.skip(FrameWriter.HEADER_BYTES);
-        return in.remaining() == 0 || in.varint() < Chunk.ROWS;
     }
 
     public static Coding coding(byte[] frame) {
@@ -106,7 +97,7 @@ public final class FrameReader {
             entryCursors = new Cursor[columns.length];
         }
 
-        public void open(byte[] frame) {
+        private void open(byte[] frame) {
             in = new WireReader(frame);
             int version = in.u8();
             if (version != Program.ENCODING_VERSION) throw new MalformedException("unknown frame format " + version);
@@ -165,7 +156,8 @@ public final class FrameReader {
                     readNulls(block[c].reset(count), count);
                     residuals.read(c, states, in);
                     check(block[c], count);
-                } else if (!isForetold || c != residuals.forecast.rowsColumn()) block[c] = read(keys + c, count, residuals.rows());
+                } else if (!isForetold || c != residuals.forecast.rowsColumn())
+                    block[c] = read(keys + c, count, residuals.rows());
             return block;
         }
 

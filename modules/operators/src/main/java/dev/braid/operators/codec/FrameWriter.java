@@ -77,7 +77,8 @@ public final class FrameWriter implements Sink {
             if (isForetold && residuals.forecast.dependsOnRows(c)) {
                 writeNulls(states.column(c), count);
                 residuals.write(c, states, out);
-            } else if (!isForetold || c != residuals.forecast.rowsColumn()) write(states.column(c), count, residuals.rows());
+            } else if (!isForetold || c != residuals.forecast.rowsColumn())
+                write(states.column(c), count, residuals.rows());
     }
 
     private void write(Vector column, int count, long @Nullable [] rows) {

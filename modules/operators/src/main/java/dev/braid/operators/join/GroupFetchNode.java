@@ -16,7 +16,7 @@ import java.util.List;
 public final class GroupFetchNode extends OperatorNode implements InputNode.FrameSink {
     private final IndexNode wanted;
     private final int keepsAllUpTo;
-    private final FrameReader.Cursor cursor;
+    private final FrameReader reader;
     private final FrameWriter pushed = new FrameWriter(Coding.QUICK);
     private final List<byte[]> frames = new ArrayList<>();
     private final Selector selector = new Selector();
@@ -31,7 +31,7 @@ public final class GroupFetchNode extends OperatorNode implements InputNode.Fram
     public GroupFetchNode(Shape shape, IndexNode wanted, int keepsAllUpTo) {
         this.wanted = wanted;
         this.keepsAllUpTo = keepsAllUpTo;
-        cursor = shape.newReader().newCursor();
+        reader = shape.newReader();
         counted = new KeyTable(shape.types());
     }
 
@@ -44,7 +44,7 @@ public final class GroupFetchNode extends OperatorNode implements InputNode.Fram
     @Override
     public void accept(byte[] frame) {
         frames.add(frame);
-        for (cursor.open(frame); keepsAll() && cursor.hasNext(); )
+        for (FrameReader.Cursor cursor = reader.open(frame); keepsAll() && cursor.hasNext(); )
             cursor.next(keys -> {
                 counted.insert(keys, ids);
                 return false;
@@ -59,7 +59,7 @@ public final class GroupFetchNode extends OperatorNode implements InputNode.Fram
     @Override
     public void finish() {
         for (byte[] frame : frames)
-            for (cursor.open(frame); cursor.hasNext(); )
+            for (FrameReader.Cursor cursor = reader.open(frame); cursor.hasNext(); )
                 if (keepsAll()) emit(cursor.next());
                 else {
                     Chunk block = cursor.next(this::listWanted);

@@ -11,7 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates rows, or merges partial rows, and emits one partial row for each key. */
-public final class GroupNode extends OperatorNode {
+public sealed class GroupNode extends OperatorNode permits MergeNode {
+    static final String LIMITED = "one window's groups";
+
     private final Shape shape;
     private final @Nullable Evaluator inputs;
     private final int[] keyColumns;
@@ -22,7 +24,7 @@ public final class GroupNode extends OperatorNode {
     private boolean sorted;
     private boolean stale;
 
-    private GroupNode(Shape shape, @Nullable Evaluator inputs, int[] keyColumns, int statesAt) {
+    GroupNode(Shape shape, @Nullable Evaluator inputs, int[] keyColumns, int statesAt) {
         this.shape = shape;
         this.inputs = inputs;
         this.keyColumns = keyColumns;
@@ -80,7 +82,7 @@ public final class GroupNode extends OperatorNode {
     }
 
     /** How many groups the window has so far. */
-    public int size() {
+    private int size() {
         return stale ? 0 : groups.keys.size();
     }
 
@@ -100,11 +102,11 @@ public final class GroupNode extends OperatorNode {
     }
 
     private void checkWeight() {
-        Limits.checkTable(groups.weight(), "one window's groups");
+        Limits.checkTable(groups.weight(), LIMITED);
     }
 
     /** Keeps the last window's memory, unless a burst has passed. Clearing it only now brings it into the cache. */
-    private void refresh() {
+    final void refresh() {
         stale = false;
         long weight = groups.weight();
         peakWeight = Math.max(peakWeight, weight);

@@ -1,11 +1,11 @@
 package dev.braid.operators.node;
 
-import java.util.function.Function;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Selector;
 import java.util.BitSet;
+import java.util.function.Function;
 
 /** Work on each chunk that keeps nothing: a filter, a projection, or the finishing of states. */
 public sealed interface RowStep {

@@ -1,6 +1,5 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
@@ -8,6 +7,7 @@ import dev.braid.operators.aggregate.States;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.history.CarryNode;
 import dev.braid.operators.history.LagNode;
 import dev.braid.operators.history.PanesNode;
@@ -226,8 +226,7 @@ final class GraphBuilder {
             case Operator.Narrow narrow -> narrowed(index, narrow);
             case Operator.Bundle _ -> throw new IllegalArgumentException("no operator can read a bundle");
             case Operator.Values values -> add(new ValuesNode(values));
-            case Operator.Filter filter
-            when having(filter) instanceof OperatorNode node -> node;
+            case Operator.Filter filter when having(filter) instanceof OperatorNode node -> node;
             case Operator.Filter filter -> add(new StepNode(step(index), Chunk.EMPTY), node(filter.input()));
             case Operator.Project project -> add(new StepNode(step(index), Chunk.EMPTY), node(project.input()));
             case Operator.Finish finish ->
@@ -249,7 +248,7 @@ final class GraphBuilder {
                 yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
             }
             case Operator.Panes panes -> {
-                var input = (GroupNode) merged(panes.input());
+                GroupNode input = merged(panes.input());
                 var table = new PanesNode(shape, panes.rollup(), input, context);
                 tables.put(index, table);
                 yield add(table, input);
@@ -353,13 +352,16 @@ final class GraphBuilder {
 
     /** Filters merged frames before it finishes them, and once for all queries with that condition. Null if it can't. */
     private @Nullable OperatorNode having(Operator.Filter filter) {
-        if (!(operators.get(filter.input()) instanceof Operator.Finish(int own)) || types(own).isEmpty()) return null;
+        if (!(operators.get(filter.input()) instanceof Operator.Finish(int own))
+                || types(own).isEmpty()) return null;
         Operator.Narrow narrow = operators.get(own) instanceof Operator.Narrow it && it.presence() < 0 ? it : null;
         int source = narrow == null ? own : narrow.input();
         if (!mergesFrames(source)) return null;
         int keys = types(own).size();
         var pick = new RowStep.Pick(
-                narrow == null ? Chunk.everyRow(keys + shapes.get(own).partial().width()) : narrowedColumns(own, narrow));
+                narrow == null
+                        ? Chunk.everyRow(keys + shapes.get(own).partial().width())
+                        : narrowedColumns(own, narrow));
         Expr common = filter.condition()
                 .withColumns(ref -> narrow == null || ref.column() < keys
                         ? ref
@@ -386,7 +388,8 @@ final class GraphBuilder {
 
     private int[] narrowedColumns(int index, Operator.Narrow narrow) {
         int keys = types(index).size();
-        int[] states = shapes.get(index).partial().columnsIn(shapes.get(narrow.input()).partial(), narrow.sources());
+        int[] states =
+                shapes.get(index).partial().columnsIn(shapes.get(narrow.input()).partial(), narrow.sources());
         int[] columns = Chunk.everyRow(keys + states.length);
         for (int c = 0; c < states.length; c++) columns[keys + c] = keys + states[c];
         return columns;
@@ -409,8 +412,7 @@ final class GraphBuilder {
         if (built[index] instanceof ScannedGroups groups) return groups;
         if (operators.get(index) instanceof Operator.Narrow narrow && narrow.presence() < 0)
             return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
-        OperatorNode groups = merged(index);
-        return groups instanceof MergeNode frames ? frames.sorted() : ((GroupNode) groups).sorted();
+        return merged(index).sorted();
     }
 
     /** Whether a partial relation has each key once already. */
@@ -424,19 +426,17 @@ final class GraphBuilder {
     }
 
     /** A partial relation with each key once. */
-    private OperatorNode merged(int index) {
+    private GroupNode merged(int index) {
         OperatorNode source = node(index);
-        if (source instanceof GroupNode || source instanceof MergeNode) return source;
-        return add(GroupNode.merging(shapes.get(index)), source);
+        return source instanceof GroupNode groups ? groups : add(GroupNode.merging(shapes.get(index)), source);
     }
 
-    /** Whether it merges an edge's frames by all their keys, and nothing needs its table. */
+    /** Whether it merges an edge's frames by all their keys. */
     private boolean mergesFrames(int index) {
         return ofTables == null
                 && operators.get(index) instanceof Operator.Merge(int input, List<Integer> keys)
                 && (operators.get(input) instanceof Operator.Input || operators.get(input) instanceof Operator.Section)
-                && Arrays.equals(Shape.array(keys), Chunk.everyRow(types(input).size()))
-                && operators.stream().noneMatch(it -> it instanceof Operator.Panes panes && panes.input() == index);
+                && Arrays.equals(Shape.array(keys), Chunk.everyRow(types(input).size()));
     }
 
     private static Chunk emptyAggregate(Shape partial) {

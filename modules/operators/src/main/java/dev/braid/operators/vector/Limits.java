@@ -67,6 +67,11 @@ public final class Limits {
             throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
     }
 
+    /** Whether a table would be within its limit even if it weighed twice this estimate. */
+    public static boolean isFarBelowTable(long weight) {
+        return 2 * weight <= TABLE_BYTES;
+    }
+
     public static void checkKeptTable(long weight) {
         if (exceeds(weight, KEPT_TABLE_BYTES, "a table"))
             throw tooBig("a table", KEPT_TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");

@@ -117,7 +117,10 @@ public final class WordTable {
 
     private void findNarrow(long[][] words, int count, int[] ids) {
         int misses = guess(words[0], count, ids);
-        for (int m = 0; m < misses; m++) ids[missed[m]] = idIn(slotOf(words, missed[m], hashes[missed[m]]));
+        for (int m = 0; m < misses; m++) {
+            int row = missed[m];
+            ids[row] = slots[hashes[row] >>> -slotBits] == 0 ? -1 : idIn(slotOf(words, row, hashes[row]));
+        }
     }
 
     /**
