@@ -16,7 +16,7 @@ public final class FrameCost {
     static final Schema MEASURED = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT");
     static final int ROWS = Integer.getInteger("rows", 1_200_000), SITES = Integer.getInteger("sites", 2), REGIONS = Integer.getInteger("regions", 2);
     static final int PREFIXES = Integer.getInteger("prefixes", 2_000_000), SLICES = Integer.getInteger("slices", 2);
-    static final int WINDOWS = Integer.getInteger("windows", 70), TIMED = Integer.getInteger("timed", 30), DRAWN = Integer.getInteger("drawn", 5);
+    static final int WINDOWS = Integer.getInteger("windows", 90), TIMED = Integer.getInteger("timed", 30), DRAWN = Integer.getInteger("drawn", 35);
 
     static long mix(long z) {
         z *= 0x9e3779b97f4a7c15L;

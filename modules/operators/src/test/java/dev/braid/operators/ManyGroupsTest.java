@@ -14,6 +14,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Frames of several blocks of small groups, which are foretold, and merged a stretch at a time. */
+/** Frames of several blocks of small groups, whose states are foretold. */
 class ManyGroupsTest {
     private static final List<List<Integer>> KEYS =
             List.of(List.of(2, 1), List.of(3, 8), List.of(5, 4), List.of(6, 5), List.of(7, 0, 8), List.of(10, 2));
@@ -99,6 +100,18 @@ class ManyGroupsTest {
                 .run(0, pings(4096, 2))
                 .length;
         assertThat(size.apply(List.of(Kind.SUM, Kind.MIN, Kind.MAX))).isLessThan(size.apply(List.of()) + 200);
+    }
+
+    /** Twins compare the frames in their spools, so other bytes need another name in {@code StageReplica.directory}. */
+    @Example
+    void framesKeepTheirBytes() {
+        var random = new SplittableRandom(1);
+        var frames = new WireWriter();
+        for (List<Integer> keys : KEYS)
+            frames.bytes(Engine.compile(plan(keys, scan -> drawnCalls(scan, random)))
+                    .siteRunner(0, "europe", "ams")
+                    .run(0, drawn(random, 1500)));
+        assertThat(Digest.of(frames.toBytes())).hasToString("f292c380148ab87fe7f49ec75d6992c4");
     }
 
     /** Sites, then two stages that merge, as regions and the world do. */

@@ -24,6 +24,9 @@ final class SlidingGroups implements Sink {
     /** Less garbage than this isn't worth a rebuild. */
     private static final long SLACK_BYTES = 1 << 18;
 
+    /** Reading a larger table ahead only pushes its own start out of the cache. */
+    private static final long CACHE_BYTES = 16 << 20;
+
     private final Shape shape;
     private final int keyCount;
     private final long groupWeight;
@@ -127,7 +130,7 @@ final class SlidingGroups implements Sink {
 
     void closeWindow() {
         history.close();
-        worthPrefetching = rowsThisWindow * (long) Long.BYTES > groups.keys.size();
+        worthPrefetching = rowsThisWindow * (long) Long.BYTES > groups.keys.size() && groups.bytes() <= CACHE_BYTES;
         rowsThisWindow = 0;
         checkSize();
     }
