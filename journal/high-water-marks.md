@@ -49,6 +49,9 @@ The spool keeps the last marks in its lock file, unsynced.
 That campaign also showed one export that lacked batches, just after three disks had gone back 12 s. The catalog had gone back with them, so it bore witness at once, and the agent had yet to try again.
 The guarantees allowed for that, but a witness was at hand. So in the first 3.5 s after a cold start an export now waits.
 
+Three later episodes lost batches in silence. Each came just after an `accept-loss`, on which the agent stops sending, and exits half a minute later. In the one whose spool I watched, it had no receipt from the lost time,
+so that was the case below. The campaign now begins an episode only once the agent has receipts.
+
 The price: an HTTP sender's `Braid-Mark` now changes with each receipt, so the node can't take its requests' heads for repeats. A WebSocket sends it only once. That was not measured.
 
 ## What is left
