@@ -93,7 +93,7 @@ final class BatchColumns {
             int nullsAt = in.skip(nullBytes);
             if (column instanceof LongColumn longs) readLongs(in, longs.values(), first, count);
             else if (column instanceof NetColumn nets) readNets(in, nets, first, count);
-            else for (int row = first; row < first + count; row++) ((TextColumn) column).values()[row] = in.text();
+            else ((TextColumn) column).read(in, first, count);
             if (nullBytes > 0) readNulls(in.array(), nullsAt, column, first, count);
         }
         return lacked;

@@ -1,10 +1,14 @@
 package dev.braid.frame;
 
+import dev.braid.wire.WireReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Well-formed Unicode text. A null's value is the empty string. */
 public final class TextColumn extends Column {
     private String[] values = new String[0];
+    private @Nullable RecentTexts recent;
+    private long textsRead;
 
     public String[] values() {
         return values;
@@ -25,6 +29,12 @@ public final class TextColumn extends Column {
     public void add(String value) {
         int row = extend(1);
         values[row] = value;
+    }
+
+    void read(WireReader in, int first, int count) {
+        textsRead += count;
+        if (recent == null && textsRead >= RecentTexts.SLOTS) recent = new RecentTexts();
+        for (int row = first; row < first + count; row++) values[row] = recent == null ? in.text() : recent.read(in);
     }
 
     @Override

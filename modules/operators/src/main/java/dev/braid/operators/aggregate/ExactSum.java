@@ -31,6 +31,7 @@ final class ExactSum extends Accumulator {
     private final boolean doubles;
     private final boolean squares;
     private final Vector fetched = Vector.tallyOf(Type.BIGINT);
+    private final Vector gathered = Vector.of(Type.BIGINT);
     private final Vector fetchedPlaces = Vector.of(Type.BIGINT);
     private final Vector fetchedDigits = Vector.of(Type.BIGINT);
 
@@ -200,12 +201,13 @@ final class ExactSum extends Accumulator {
         long[] starts = fetched.reset(count).lane(Vector.START), ends = fetched.lane(Vector.END);
         long[] places = fetchedPlaces.reset(most).values(),
                 found = fetchedDigits.reset(most).values();
+        long[] common = gather(groups, count);
         int listed = 0;
         for (int i = 0; i < count; i++) {
             starts[i] = listed;
             if (others != null) listed = listRare(others, i, true, listed);
             for (int place = 0; place < width; place++) {
-                long digit = digits[groups[i] * width + place];
+                long digit = common[i * width + place];
                 places[listed] = (long) first + place;
                 found[listed] = digit;
                 listed += (int) ((digit | -digit) >>> 63);
@@ -215,6 +217,14 @@ final class ExactSum extends Accumulator {
         }
         fetched.setEntries(new Chunk(new Vector[] {fetchedPlaces, fetchedDigits}, listed));
         states[at] = fetched;
+    }
+
+    /** Apart from the listing, in which each cache miss would wait for the one before. */
+    private long[] gather(int[] groups, int count) {
+        long[] common = gathered.reset(count * width).values();
+        for (int place = 0; place < width; place++)
+            for (int i = 0; i < count; i++) common[i * width + place] = digits[groups[i] * width + place];
+        return common;
     }
 
     /** Lists a row's digits that are below the common ones, or those above, and returns how many there are then. */

@@ -25,6 +25,7 @@ final class Tally extends Accumulator {
     private final Vector owners = Vector.of(Type.BIGINT);
     private final int[] rows = new int[Chunk.ROWS];
     private final int[] ids = new int[Chunk.ROWS];
+    private final int[] firstRows = new int[Chunk.ROWS];
     private long[] weights = {};
     private int capacity;
 
@@ -37,6 +38,9 @@ final class Tally extends Accumulator {
     private int live;
 
     private int[] liveInGroup = {};
+
+    /** Whether all its weights are counts of rows, so that none is zero. */
+    private boolean onlyCounts = true;
 
     /** Holds everything in the place of the entries, until the values become too many. */
     private @Nullable FewValues few;
@@ -72,6 +76,7 @@ final class Tally extends Accumulator {
         Arrays.fill(weights, 0, entries.size(), 0);
         entries.clear();
         live = 0;
+        onlyCounts = true;
     }
 
     @Override
@@ -196,6 +201,11 @@ final class Tally extends Accumulator {
             nexts = Arrays.copyOf(nexts, weights.length);
         }
         long[] owner = groups.values();
+        onlyCounts &= amounts == Vector.ONES && sign > 0;
+        if (onlyCounts) {
+            countRows(owner, count, known);
+            return;
+        }
         for (int i = 0; i < count; i++) {
             long before = weights[ids[i]];
             long after = before + sign * amounts[i];
@@ -207,6 +217,24 @@ final class Tally extends Accumulator {
             nexts[known++] = firsts[(int) owner[i]];
             firsts[(int) owner[i]] = known;
         }
+    }
+
+    /** Only the entries from {@code known} on come to life. They are numbered in the order of their first rows. */
+    private void countRows(long[] owner, int count, int known) {
+        long[] counts = weights;
+        for (int i = 0; i < count; i++) counts[ids[i]]++;
+        int added = entries.size() - known;
+        for (int i = 0, found = 0; found < added; i++) {
+            firstRows[found] = i;
+            found += (known + found - 1 - ids[i]) >>> 31;
+        }
+        for (int i = 0; i < added; i++) {
+            int group = (int) owner[firstRows[i]];
+            liveInGroup[group]++;
+            nexts[known + i] = firsts[group];
+            firsts[group] = known + i + 1;
+        }
+        live += added;
     }
 
     private void mergeLists(int[] groups, Vector lists, int size, int sign) {

@@ -48,6 +48,8 @@ record Comparison(Op op) implements Kernel {
     private static void differ(Vector a, Vector b, long[] result, int count) {
         if (a.isText() && a.isConstant() && b.isConstant())
             Arrays.fill(result, 0, count, a.texts()[0].equals(b.texts()[0]) ? 0 : 1);
+        else if (a.isText() && b.isConstant()) differ(a.texts(), b.texts()[0], result, count);
+        else if (a.isText() && a.isConstant()) differ(b.texts(), a.texts()[0], result, count);
         else if (a.isText()) for (int i = 0; i < count; i++) result[i] = a.texts()[i].equals(b.texts()[i]) ? 0 : 1;
         else if (a.type().scale() != b.type().scale())
             for (int i = 0; i < count; i++) result[i] = compare(a, b, i) == 0 ? 0 : 1;
@@ -55,6 +57,21 @@ record Comparison(Op op) implements Kernel {
             Arrays.fill(result, 0, count, 0);
             for (int lane = 0; lane < a.laneCount(); lane++) markDifferences(a.lane(lane), b.lane(lane), result, count);
         }
+    }
+
+    /** Hashes settle most rows with no branch to mispredict. The others are listed, and are then nearly all equal. */
+    private static void differ(String[] texts, String constant, long[] result, int count) {
+        int hash = constant.hashCode();
+        int alike = 0;
+        var rows = new int[count];
+        for (int i = 0; i < count; i++) {
+            int difference = texts[i].hashCode() ^ hash;
+            int differs = (difference | -difference) >>> 31;
+            result[i] = differs;
+            rows[alike] = i;
+            alike += 1 - differs;
+        }
+        for (int i = 0; i < alike; i++) if (!texts[rows[i]].equals(constant)) result[rows[i]] = 1;
     }
 
     private static void markDifferences(long[] a, long[] b, long[] result, int count) {

@@ -6,9 +6,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
-import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Selector;
-import dev.braid.operators.vector.Sorter;
 import dev.braid.operators.vector.Vector;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +74,7 @@ final class Table {
         int size = keys.size();
         sortedKeys = Chunk.EMPTY;
         if (size == 0) return;
-        int[] order = Sorter.sort(keys.fetchRange(0, size), Order.total(List.of(), keyColumns.length), size);
+        int[] order = keys.sorted();
         var ranks = new int[cubes.stream().anyMatch(Cube::needsRanks) ? size : 0];
         for (int rank = 0; rank < ranks.length; rank++) ranks[order[rank]] = rank;
         for (Cube cube : cubes) cube.sort(order, ranks, scratch, context);

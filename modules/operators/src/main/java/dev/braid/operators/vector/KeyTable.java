@@ -55,6 +55,12 @@ public final class KeyTable {
         return packer.unpackRange(table.keys(), from, count);
     }
 
+    /** Every key's number, in the keys' order. */
+    public int[] sorted() {
+        Chunk keys = packer.unpackToSort(table.keys(), size());
+        return Sorter.sort(keys, Order.total(List.of(), keys.width()), size());
+    }
+
     public void prefetch(Prefetch prefetch) {
         table.prefetch(prefetch);
     }

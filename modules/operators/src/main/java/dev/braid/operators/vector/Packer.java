@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns rows into words by a {@link KeyLayout}, and back. Texts become their numbers in dictionaries. */
 final class Packer {
+    /** A layout of several words is made anew after so many uses, and its table must then grow again. */
+    private static final int WIDE_USES = 16;
+
     private final List<Type> types;
     private final Vector[] fetched;
     private final Dictionary[] dictionaries;
@@ -21,6 +24,7 @@ final class Packer {
     private KeyLayout layout;
     private long[][] words = new long[1][0];
     private boolean laidOut;
+    private int wideClears;
 
     Packer(List<Type> types) {
         this.types = types;
@@ -131,11 +135,26 @@ final class Packer {
         return unpack(count);
     }
 
+    /** Rows that sort as those of the first so many words do. Each text is a number, which spares comparing it again and again. */
+    Chunk unpackToSort(long[][] stored, int count) {
+        Chunk rows = unpackRange(stored, 0, count);
+        for (int c = 0; c < fetched.length; c++) {
+            if (!fetched[c].isText() || rows.column(c).isConstant()) continue;
+            int[] ranks = dictionaries[c].ranks();
+            Vector ranked = Vector.of(Type.BIGINT).reserve(count);
+            long[] values = ranked.values(), numbers = textNumbers[c];
+            for (int i = 0; i < count; i++) values[i] = ranks[(int) numbers[i]];
+            if (fetched[c].hasNulls()) System.arraycopy(fetched[c].nulls(), 0, ranked.writableNulls(), 0, count);
+            rows.columns()[c] = ranked;
+        }
+        return rows;
+    }
+
     /** Its earlier words mean nothing after this. */
     void clear() {
         for (int c = 0; c < fetched.length; c++) if (fetched[c].isText()) dictionaries[c] = new Dictionary();
         // The next keys are most likely shaped like the last, but one odd key must not widen them all for ever.
-        laidOut &= layout.wordCount() == 1;
+        laidOut &= layout.wordCount() == 1 || ++wideClears % WIDE_USES != 0;
     }
 
     private void readLanes(Chunk rows, boolean adding) {

@@ -20,6 +20,7 @@ public final class WordTable {
 
     private int[] hashes = {};
     private int[] missed = {};
+    private long[] combined = {};
 
     /** 0 while keys are their own slots. */
     private int slotBits;
@@ -59,15 +60,14 @@ public final class WordTable {
     public void insert(long[][] words, int count, int[] ids) {
         reserve(words, count, count);
         if (slotBits == 0) insertSmall(words[0], count, ids);
-        else if (keys.length == 1) insertNarrow(words[0], count, ids);
+        else if (keys.length == 1) insertNarrow(words, count, ids);
         else insertWide(words, count, ids);
     }
 
     /** Gives -1 for a key that is absent. */
     void find(long[][] words, int count, int[] ids) {
         if (slotBits == 0) findSmall(words[0], count, ids);
-        else if (keys.length == 1) findNarrow(words, count, ids);
-        else for (int i = 0; i < count; i++) ids[i] = idIn(slotOf(words, i, hash(words, i)));
+        else findHashed(words, count, ids);
     }
 
     private void insertSmall(long[] words, int count, int[] ids) {
@@ -88,8 +88,9 @@ public final class WordTable {
             ids[i] = Long.compareUnsigned(words[i], slots.length) < 0 ? slots[(int) words[i]] - 1 : -1;
     }
 
-    private void insertNarrow(long[] words, int count, int[] ids) {
-        int misses = guess(words, count, ids);
+    private void insertNarrow(long[][] given, int count, int[] ids) {
+        int misses = guess(given, count, ids);
+        long[] words = given[0];
         int[] table = slots;
         long[] known = keys[0];
         int bits = slotBits;
@@ -115,8 +116,8 @@ public final class WordTable {
         size = used;
     }
 
-    private void findNarrow(long[][] words, int count, int[] ids) {
-        int misses = guess(words[0], count, ids);
+    private void findHashed(long[][] words, int count, int[] ids) {
+        int misses = guess(words, count, ids);
         for (int m = 0; m < misses; m++) {
             int row = missed[m];
             ids[row] = slots[hashes[row] >>> -slotBits] == 0 ? -1 : idIn(slotOf(words, row, hashes[row]));
@@ -127,16 +128,26 @@ public final class WordTable {
      * Settles the rows whose key is in its first slot, and lists the others in {@link #missed}. These loops have no
      * branch to mispredict, so their cache misses overlap.
      */
-    private int guess(long[] words, int count, int[] ids) {
+    private int guess(long[][] words, int count, int[] ids) {
         if (hashes.length < count) {
             hashes = new int[count];
             missed = new int[count];
         }
-        hash(words, count, hashes);
+        long[] mixed = words[0];
+        for (int w = 1; w < words.length; w++) mixed = combine(mixed, words[w], count);
+        hash(mixed, count, hashes);
         look(slots, hashes, slotBits, count, ids);
         checkTags(hashes, slotBits, count, ids);
-        markMisses(keys[0], words, ids, count, missed);
+        Arrays.fill(missed, 0, count, 0);
+        for (int w = 0; w < words.length; w++) markMisses(keys[w], words[w], ids, count, missed);
         return list(missed, count);
+    }
+
+    private long[] combine(long[] earlier, long[] word, int count) {
+        if (combined.length < count) combined = new long[count];
+        long[] result = combined;
+        for (int i = 0; i < count; i++) result[i] = mix(earlier[i]) ^ word[i];
+        return result;
     }
 
     private static void hash(long[] words, int count, int[] hashes) {
@@ -160,7 +171,7 @@ public final class WordTable {
         for (int i = 0; i < count; i++) {
             int empty = ids[i] >> 31;
             long difference = (known[ids[i] & ~empty] ^ words[i]) | empty;
-            marks[i] = (int) ((difference | -difference) >>> 63);
+            marks[i] |= (int) ((difference | -difference) >>> 63);
         }
     }
 
@@ -176,8 +187,10 @@ public final class WordTable {
     }
 
     private void insertWide(long[][] words, int count, int[] ids) {
-        for (int i = 0; i < count; i++) {
-            int hash = hash(words, i);
+        int misses = guess(words, count, ids);
+        for (int m = 0; m < misses; m++) {
+            int i = missed[m];
+            int hash = hashes[i];
             int slot = slotOf(words, i, hash);
             if (slots[slot] == 0) {
                 for (int w = 0; w < keys.length; w++) keys[w][size] = words[w][i];
