@@ -1,6 +1,8 @@
-# Suspected losses around disks
+# Suspected losses and wrong answers
 
 Testers (models) had left these as leads. Those that were ruled out were judged by reading.
+
+## Around disks
 
 | Lead | Outcome |
 | --- | --- |
@@ -16,3 +18,25 @@ Testers (models) had left these as leads. Those that were ruled out were judged 
 | `SELECT *` at a node that is cut off omits a new column | Ruled out. The answer names its columns, and is exact for them. |
 | After `stop-waiting`, whole windows count a missing source | That order can't know that they are whole. The runbook says so. |
 | A node of 0.3 is taken to have every ended version | No such node can be in a cluster. |
+
+## The others
+
+| Lead | Outcome |
+| --- | --- |
+| A refill installs rows beside a file that questions have filled, so they count twice | Ruled out. `Archive.install` takes no piece that overlaps another, and a question skips those that overlap the open one. |
+| Two loads of a table at different nodes leave the rows of both | Fixed by [the one writer](one-writer.md). |
+| A restore starts queries on empty tables | Fixed. It [fills them first](restores.md). |
+| `SELECT` and `DELETE` compare addresses differently, and `INSERT` obeys an offset that PostgreSQL drops | Fixed with the dialect. |
+| Nodes hold different thousands of a query's alerts | Ruled out for one tenant, whose limit is now a whole window's rows. Past a query's 60,000, or the heap's share, nodes can still differ. |
+| A typed sink that restarts during a restore fills the empty table | Ruled out. A new sink waits at an empty table too, unless it is given `--from`. |
+| An export that fails midway is left short | Ruled out. Its file gets its name only when it is whole. |
+| A tenant called `ingest` is revoked with that role's tokens | Fixed. Its token needs a name. |
+| Seed 145 gave a source up wrongly at 8b30aa9d | That rule of closing is gone, and the check still runs on every seed. |
+
+## Still open
+
+| Lead | Why |
+| --- | --- |
+| Seed 51000704 failed with `table-unsafe` at d4c1b238 | It replays only there, and nobody has traced it. The check still runs on every seed. |
+| A replaced member with a frozen disk made probes late | Not tried again under the lease. |
+| A false `ingest-history-lost`, from a stale greeting or in a young trio | It stops a trio, and loses nothing. |
