@@ -106,6 +106,16 @@ final class Connection {
         return client(Site::consoles).select(sql, percentDone);
     }
 
+    /** Has it ask the nodes of these sites last. One that is cut off may answer, and yet reach nobody. */
+    void avoid(List<String> sites) throws IOException {
+        client(site -> !sites.contains(site.name()));
+    }
+
+    /** Another client of the same nodes, for another thread. */
+    ControlClient secondClient(List<String> avoidedSites) throws IOException {
+        return url == null ? fromClusterFile(site -> !avoidedSites.contains(site.name())) : fromUrl(url);
+    }
+
     /** Call before reading the catalog. Returns the exit status: 1, after a warning, if it may be an old one. */
     int seekCurrentCatalog() throws IOException {
         if (client().findCurrentNode()) return 0;

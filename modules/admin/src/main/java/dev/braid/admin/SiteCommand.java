@@ -10,6 +10,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Parameters;
 /** {@code braid site}. */
 @Command(name = "site", description = "Adds, suspends, resumes and releases the sites of a running cluster.")
 public final class SiteCommand extends CommandGroup {
+    private static final Duration PROGRESS_EVERY = Duration.ofSeconds(3);
+
     @Command(
             description =
                     "Adds a site that you have written into the cluster file, or takes over its new streams, location, consoles and trios.")
@@ -88,15 +91,47 @@ public final class SiteCommand extends CommandGroup {
                                     "Goes ahead even if consoles may disagree about the windows at the cut, or a table keeps the sites' rows.")
                     boolean force)
             throws IOException {
-        JsonNode answer = cluster.send(
-                "POST", "sites/" + Connection.escape(String.join(",", names)) + "/suspend?force=" + force, "");
+        cluster.avoid(names);
+        ControlClient watcher = cluster.secondClient(names);
+        Thread progress = Thread.startVirtualThread(() -> tellProgress(watcher, names));
+        JsonNode answer;
+        try {
+            answer = cluster.send(
+                    "POST", "sites/" + Connection.escape(String.join(",", names)) + "/suspend?force=" + force, "");
+        } finally {
+            progress.interrupt();
+        }
         cluster.show(answer, _ -> Screen.print(answer.path("result").asText() + "."));
         return answer.path("queries").valueStream().anyMatch(query -> query.hasNonNull("waits_because")) ? 1 : 0;
+    }
+
+    private static void tellProgress(ControlClient client, List<String> sites) {
+        try {
+            while (true) {
+                Thread.sleep(PROGRESS_EVERY);
+                List<JsonNode> queries = client.send("GET", "queries", "")
+                        .path("queries")
+                        .valueStream()
+                        .toList();
+                long done = queries.stream()
+                        .filter(query -> query.path("left_out_sites")
+                                .valueStream()
+                                .map(JsonNode::asText)
+                                .toList()
+                                .containsAll(sites))
+                        .count();
+                System.err.println(
+                        done + " of " + queries.size() + " queries leave out " + String.join(", ", sites) + " so far.");
+            }
+        } catch (InterruptedException | IOException | MalformedException _) {
+            // The order's own answer says how it went.
+        }
     }
 
     @Command(description = "Has queries count these sites again, once they keep up.")
     int resume(@Mixin Connection cluster, @Parameters(arity = "1..*", paramLabel = "SITE") List<String> names)
             throws IOException {
+        cluster.avoid(names);
         return cluster.change("POST", "sites/" + Connection.escape(String.join(",", names)) + "/resume", "");
     }
 

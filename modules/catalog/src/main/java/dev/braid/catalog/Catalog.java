@@ -38,7 +38,8 @@ public record Catalog(
         List<SharedJob> sharedJobs,
         List<KeyedTable> keyedTables,
         boolean spansMachines,
-        long keptFromWindow) {
+        long keptFromWindow,
+        List<PastAbsence> pastAbsences) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
     public Catalog {
@@ -70,7 +71,8 @@ public record Catalog(
                 List.of(),
                 List.of(),
                 false,
-                0);
+                0,
+                List.of());
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -135,6 +137,14 @@ public record Catalog(
     /** The window in which the cluster formed. */
     public long firstInput() {
         return inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);
+    }
+
+    /** The windows of a query, through all its versions, that did without a site that has since returned. */
+    public List<LeftOutSpan> pastAbsencesOf(Query version) {
+        return pastAbsences.stream()
+                .filter(absence -> absence.queries().contains(version.lineage().firstVersion()))
+                .map(PastAbsence::span)
+                .toList();
     }
 
     /** The replicas, indexed. */

@@ -3,6 +3,7 @@ package dev.braid.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Windows of a query that left a site out. Kept results outlive their versions, and a window with no rows leaves no mark in their files. */
 public record LeftOutSpan(String site, long firstWindow, long endWindow) {
@@ -14,10 +15,26 @@ public record LeftOutSpan(String site, long firstWindow, long endWindow) {
     /** A version's own, and those that it has inherited. */
     public static List<LeftOutSpan> upTo(Query version) {
         var spans = new ArrayList<>(version.lineage().leftOut());
-        if (version.firstWindow() < version.endWindow())
-            for (String site : version.leftOutSites())
-                spans.add(new LeftOutSpan(site, version.firstWindow(), version.endWindow()));
+        spans.addAll(of(version));
         return spans;
+    }
+
+    /** A version's own, less those that have become {@link PastAbsence}s. */
+    public static List<LeftOutSpan> of(Query version) {
+        Stream<LeftOutSpan> spans = version.timeline().equals(Timeline.NONE)
+                ? version.leftOutSites().stream().map(site -> new LeftOutSpan(site, 0, Query.OPEN))
+                : version.timeline().absences().stream()
+                        .map(absence -> new LeftOutSpan(absence.site(), absence.firstWindow(), absence.endWindow()));
+        return spans.map(span -> new LeftOutSpan(
+                        span.site,
+                        Math.max(span.firstWindow, version.firstWindow()),
+                        Math.min(span.endWindow, version.endWindow())))
+                .filter(span -> span.firstWindow < span.endWindow)
+                .toList();
+    }
+
+    LeftOutSpan blurredWith(LeftOutSpan other) {
+        return new LeftOutSpan(UNKNOWN, Math.min(firstWindow, other.firstWindow), Math.max(endWindow, other.endWindow));
     }
 
     /** Gives a version the spans of an earlier one that leaves the catalog, as far as they reach the kept results. */
@@ -28,10 +45,7 @@ public record LeftOutSpan(String site, long firstWindow, long endWindow) {
         spans.sort(Comparator.comparingLong(LeftOutSpan::firstWindow));
         while (spans.size() > MOST_KEPT) {
             LeftOutSpan oldest = spans.removeFirst();
-            spans.set(
-                    0,
-                    new LeftOutSpan(
-                            UNKNOWN, oldest.firstWindow, Math.max(oldest.endWindow, spans.getFirst().endWindow)));
+            spans.set(0, oldest.blurredWith(spans.getFirst()));
         }
         return heir.with(heir.lineage().withLeftOut(List.copyOf(spans)));
     }

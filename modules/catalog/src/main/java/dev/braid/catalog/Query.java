@@ -5,20 +5,22 @@ import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a query. Its plan and its sites never change, so a frame depends on the id and the window alone. It
+ * One version of a query. Its plan never changes, and a {@link Partition} names the sites that it counts, so a frame depends on that and the window alone. It
  * answers for its name from {@code firstWindow} up to {@code endWindow}, which is {@link #OPEN} until it has ended.
  *
  * @param holdWindow the version is about to end: until {@code endWindow} is fixed, consoles get no window from this one on
  * @param inputFromWindow earlier input counts as empty. It lies before {@code firstWindow} if the version goes on with an earlier one's past.
- * @param trios those whose rows count, sorted
+ * @param trios those whose rows count in its newest epoch, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  * @param tables one for each LATEST and long window in its plan
@@ -42,13 +44,19 @@ public record Query(
         List<TableUse> tables,
         Lineage lineage,
         boolean hasThirdSite,
-        @Nullable String lastSite) {
+        @Nullable String lastSite,
+        Timeline timeline) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
     public static final long NEXT_ID = Long.MAX_VALUE;
     /** Stands between a query's name and a region's in the name of a regional feed. No name in SQL can have it. */
     private static final char FEED_SEPARATOR = '.';
+
+    public Query {
+        // Release 0.6 stored none.
+        timeline = Objects.requireNonNullElse(timeline, Timeline.NONE);
+    }
 
     /** A version of normal priority that has not been given its tables. */
     public Query(
@@ -80,7 +88,8 @@ public record Query(
                 List.of(),
                 new Lineage(id, firstWindow),
                 false,
-                null);
+                null,
+                Timeline.NONE);
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -181,7 +190,8 @@ public record Query(
                 settled,
                 lineage,
                 hasThirdSite,
-                lastSite);
+                lastSite,
+                timeline);
     }
 
     /** Whether it only gives windows that were in doubt when its original failed. */
@@ -319,6 +329,84 @@ public record Query(
         return changed(copy -> copy.leftOutSites = sites);
     }
 
+    /** With the sites that the timeline ends with. */
+    public Query with(Timeline changed) {
+        if (changed.equals(timeline)) return this;
+        return widest().changed(copy -> {
+            copy.timeline = changed;
+            copy.leaveOut(changed.absencesAt(OPEN - 1).toList());
+        });
+    }
+
+    /** What is left if its timeline is taken away. It is stored so, and no change of sites alters that. */
+    public Query withoutTimeline() {
+        if (timeline.equals(Timeline.NONE)) return this;
+        return widest().changed(copy -> {
+            copy.timeline = Timeline.NONE;
+            copy.leftOutSites = timeline.firstLeftOut();
+        });
+    }
+
+    /** With every trio that its timeline may come to count. */
+    public Query widest() {
+        if (timeline.absences().isEmpty()) return this;
+        var all = new TreeSet<>(trios);
+        for (Timeline.Absence absence : timeline.absences()) all.addAll(absence.trios());
+        return changed(copy -> copy.trios = List.copyOf(all));
+    }
+
+    /** Each stretch of windows with the same sites, as if it were a version of its own. Those that have been folded away are left out. */
+    public List<Query> epochs() {
+        if (timeline.equals(Timeline.NONE)) return List.of(this);
+        Query widest = widest();
+        List<Timeline.Change> changes = timeline.changes();
+        var epochs = new ArrayList<Query>();
+        for (int i = 0; i < changes.size(); i++) {
+            long first = Math.max(firstWindow, changes.get(i).window());
+            long next = i + 1 < changes.size() ? changes.get(i + 1).window() : OPEN;
+            if (next <= first) continue;
+            epochs.add(widest.changed(
+                            copy -> copy.leaveOut(timeline.absencesAt(first).toList()))
+                    .spanning(first, Math.min(next, endWindow)));
+            if (next >= endWindow) break;
+        }
+        return epochs;
+    }
+
+    /** The epoch that has a window, or else the nearest. */
+    public Query epochAt(long window) {
+        List<Query> epochs = epochs();
+        return epochs.stream()
+                .filter(epoch -> window < epoch.endWindow)
+                .findFirst()
+                .orElse(epochs.getLast());
+    }
+
+    /** For an epoch, or for several whose differences don't reach some stage. */
+    public Query spanning(long first, long end) {
+        return changed(copy -> {
+            copy.firstWindow = first;
+            copy.endWindow = end;
+        });
+    }
+
+    /** For a shared job: with the sites that any of these members counts, if there are some. */
+    public Query withSitesOf(List<Query> members) {
+        if (members.isEmpty()) return this;
+        return changed(copy -> {
+            copy.trios = members.stream()
+                    .map(Query::trios)
+                    .distinct()
+                    .flatMap(List::stream)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            copy.leftOutSites = members.getFirst().leftOutSites.stream()
+                    .filter(site -> members.stream().allMatch(member -> member.leftOutSites.contains(site)))
+                    .toList();
+        });
+    }
+
     /** The name of this query's feed for a region, such as {@code anomalies.europe}. */
     public String feedName(String region) {
         return name + FEED_SEPARATOR + region;
@@ -361,6 +449,7 @@ public record Query(
     /** The parts that change in a version's life. */
     private final class Copy {
         QueryPlan plan = plan();
+        long firstWindow = firstWindow();
         long endWindow = endWindow();
 
         @Nullable
@@ -381,6 +470,16 @@ public record Query(
         @Nullable
         String lastSite = lastSite();
 
+        Timeline timeline = timeline();
+
+        void leaveOut(List<Timeline.Absence> absences) {
+            leftOutSites =
+                    absences.stream().map(Timeline.Absence::site).sorted().toList();
+            var counted = new ArrayList<>(trios);
+            for (Timeline.Absence absence : absences) counted.removeAll(absence.trios());
+            trios = List.copyOf(counted);
+        }
+
         Query toQuery() {
             return new Query(
                     id,
@@ -399,7 +498,8 @@ public record Query(
                     tables,
                     lineage,
                     hasThirdSite,
-                    lastSite);
+                    lastSite,
+                    timeline);
         }
     }
 }

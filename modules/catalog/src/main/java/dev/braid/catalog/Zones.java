@@ -5,7 +5,9 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.wire.Digest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,6 +80,38 @@ public final class Zones {
             if (region.isEmpty() || region.equals(zone)) feeding.add(producer);
         }
         return feeding;
+    }
+
+    /**
+     * A digest of the sites that an epoch leaves out, and whose rows would otherwise reach a stage in a zone, or 0 if there are none. So epochs
+     * give a partition the same frames if they give it the same variant. A version with checkpoints has one epoch, and keeps their names.
+     */
+    public static long variant(Topology topology, Query epoch, int stage, String zone) {
+        if (epoch.leftOutSites().isEmpty() || epoch.hasUnboundedHistory()) return 0;
+        if (epoch.plan().stages().get(stage).scope() == Stage.Scope.SITE) return 0;
+        List<String> lacking = epoch.leftOutSites().stream()
+                .filter(name -> topology.findSite(name) instanceof Site site && reaches(epoch, site, stage, zone))
+                .toList();
+        return lacking.isEmpty() ? 0 : Digest.of(String.join(",", lacking)).high() >>> 1 | 1;
+    }
+
+    private static boolean reaches(Query query, Site site, int target, String zone) {
+        List<Stage> stages = query.plan().stages();
+        var anyZone = new BitSet();
+        var thisZone = new BitSet();
+        for (int index = 0; index <= target; index++) {
+            Stage stage = stages.get(index);
+            if (stage.scope() == Stage.Scope.SITE && reads(query.id(), stage, site)) {
+                anyZone.set(index);
+                thisZone.set(index, site.region().equals(zone));
+            }
+            for (Stage.Edge edge : stage.inputs()) {
+                if (anyZone.get(edge.from())) anyZone.set(index);
+                boolean staysInRegion = edge.sameRegion() && stage.scope() == Stage.Scope.REGION;
+                if ((staysInRegion ? thisZone : anyZone).get(edge.from())) thisZone.set(index);
+            }
+        }
+        return thisZone.get(target);
     }
 
     /** Whether a version misses a stream that the site has gained, and that a new one with its plan would read. */

@@ -200,7 +200,8 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         rig.logsFitFromWindow,
                         null,
                         List.of(),
-                        1))
+                        1,
+                        false))
                 .toList();
     }
 

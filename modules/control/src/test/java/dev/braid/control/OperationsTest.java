@@ -3,6 +3,7 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -202,7 +203,7 @@ class OperationsTest {
                         .asText())
                 .contains("consoles at oceania1");
         rig.ok("POST", "sites/oceania1/suspend", "");
-        Query without = rig.query("anomalies");
+        Query without = newestEpoch();
         assertThat(without.leftOutSites()).containsExactly("oceania1");
         assertThat(without.firstWindow()).isBetween(cut - 2, cut);
         assertThat(without.inputFromWindow())
@@ -210,10 +211,10 @@ class OperationsTest {
 
         rig.ok("POST", "sites/oceania1/resume", "");
         rig.run(30);
-        assertThat(rig.query("anomalies").id()).as("it is still away").isEqualTo(without.id());
+        assertThat(newestEpoch().leftOutSites()).as("it is still away").containsExactly("oceania1");
         heal.run();
         rig.await("its return", 20, () -> rig.query("anomalies").leftOutSites().isEmpty());
-        assertThat(rig.query("anomalies").firstWindow()).isGreaterThan(window() + 25);
+        assertThat(newestEpoch().firstWindow()).isGreaterThan(window() + 25);
 
         // Cut again before the return has taken effect.
         rig.run(5);
@@ -221,24 +222,40 @@ class OperationsTest {
         rig.run(10);
         rig.ok("POST", "sites/oceania1/suspend", "");
         assertThat(rig.query("anomalies").leftOutSites()).containsExactly("oceania1");
-        assertThat(rig.query("anomalies").firstWindow()).isLessThanOrEqualTo(window() + 1);
+        assertThat(firstWindowWithout("oceania1")).isLessThanOrEqualTo(window() + 1);
     }
 
     @Test
     void aSoundSiteIsSuspendedAheadUnlessItFailsMeanwhile() {
         rig.ok("POST", "sites/oceania2/suspend", "");
-        assertThat(rig.query("anomalies").firstWindow()).isGreaterThan(window() + 25);
+        assertThat(newestEpoch().firstWindow()).isGreaterThan(window() + 25);
         rig.run(8);
         long cut = window();
         rig.isolate("oceania2");
-        rig.await("an earlier end", 12, () -> rig.query("anomalies").firstWindow() <= cut);
-        long id = rig.query("anomalies").id();
+        rig.await("an earlier end", 12, () -> firstWindowWithout("oceania2") <= cut);
+        long version = rig.query("anomalies").timeline().version();
         rig.run(60);
-        assertThat(rig.query("anomalies").id()).isEqualTo(id);
+        assertThat(rig.catalog().queries())
+                .filteredOn(query -> query.name().equals("anomalies"))
+                .singleElement()
+                .matches(query -> query.timeline().version() == version);
         assertThat(rig.get("status").findValuesAsText("state")).containsOnly("live");
         assertThat(rig.get("streams/pings").path("left_out").toString())
                 .contains("{\"query\":\"anomalies\",\"first_window\":%d,\"end_window\":null,\"sites\":[\"oceania2\"]}"
-                        .formatted(rig.query("anomalies").firstWindow()));
+                        .formatted(firstWindowWithout("oceania2")));
+    }
+
+    private Query newestEpoch() {
+        return rig.query("anomalies").epochs().getLast();
+    }
+
+    /** From there on, no window counts it. */
+    private long firstWindowWithout(String site) {
+        return LeftOutSpan.of(rig.query("anomalies")).stream()
+                .filter(span -> span.site().equals(site) && span.endWindow() == Query.OPEN)
+                .findFirst()
+                .orElseThrow()
+                .firstWindow();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.wire.Windows;
 import java.util.List;
@@ -66,7 +67,9 @@ class PledgeTest {
         rig.run(15);
         Query without = rig.query("anomalies");
         assertThat(without.leftOutSites()).containsExactly("asia1");
-        assertThat(rig.peers.get(NODE.name()).ceilings.opens(without.finalPartition(), window(), () -> {}))
+        Partition last = without.finalPartition()
+                .inVariant(Zones.variant(rig.catalog().topology(), without, without.finalStage(), ""));
+        assertThat(rig.peers.get(NODE.name()).ceilings.opens(last, window(), () -> {}))
                 .isTrue();
     }
 

@@ -247,7 +247,8 @@ final class Rig {
     }
 
     /** The first window of a query that a node can't have, because a site that it counts is cut off from it. */
-    long reachableBefore(NodeId node, Query query) {
+    long reachableBefore(NodeId node, Query version) {
+        Query query = version.epochAt(produced.getOrDefault(version.id(), 0L));
         if (world.millis() - offeredMillis >= Math.max(1, peers.size() - 50) / 2) {
             offered.clear();
             offeredMillis = world.millis();
@@ -261,10 +262,11 @@ final class Rig {
         for (var cut : isolatedSince.entrySet())
             if (query.trios().stream().anyMatch(trio -> trio.startsWith(cut.getKey())))
                 before = Math.min(before, cut.getValue());
+        if (query.endWindow() < version.endWindow()) before = Math.min(before, query.endWindow());
         before = produced.merge(query.id(), before, Math::max);
         for (var cut : isolatedSince.entrySet())
             if (node.name().startsWith(cut.getKey())) before = Math.min(before, cut.getValue());
-        return Math.max(query.firstWindow(), before);
+        return Math.max(version.firstWindow(), before);
     }
 
     /** Any running member of a trio offers the windows that its own catalog allows. */

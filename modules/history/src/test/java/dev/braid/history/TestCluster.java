@@ -159,7 +159,8 @@ final class TestCluster implements AutoCloseable {
                 List.of(),
                 tables,
                 false,
-                keptFromWindow);
+                keptFromWindow,
+                List.of());
     }
 
     TestLog logOf(String node, String trio) {

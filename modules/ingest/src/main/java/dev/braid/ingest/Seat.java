@@ -300,7 +300,8 @@ final class Seat {
                 (int) shards.stream()
                         .takeWhile(
                                 shard -> shard.isUsed() || isLevel(shard.state().standing()))
-                        .count());
+                        .count(),
+                standings.stream().anyMatch(TrioState::awaitsALease));
     }
 
     private boolean isLevel(TrioState shard) {

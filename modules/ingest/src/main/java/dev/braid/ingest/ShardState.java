@@ -29,7 +29,7 @@ record ShardState(
     /** Of one that is still opening its log. */
     static final ShardState UNHEARD = new ShardState(
             List.of(),
-            new TrioState("", false, false, List.of(), List.of(), 0, 0, null, List.of(), 0),
+            new TrioState("", false, false, List.of(), List.of(), 0, 0, null, List.of(), 0, false),
             0,
             0,
             false,

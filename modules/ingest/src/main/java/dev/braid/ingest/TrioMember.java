@@ -271,7 +271,8 @@ final class TrioMember implements TrioPeer.Handler {
                 retention.fitsFromWindow(),
                 saving.moves.decision(),
                 saving.loads.microsPerSecond(),
-                isAble ? 1 : 0);
+                isAble ? 1 : 0,
+                closing.grace.awaitsALease());
         return new ShardState(
                 trio.members(),
                 standing,

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param decision what became of a move of buckets that the catalog has only planned
  * @param bucketLoads the µs a second that each bucket costs this member, or empty if they cost next to nothing
  * @param ableShards the shards up to this number have buckets, or are fit to be given some
+ * @param awaitsALease its first open window waits for sources that are within their own time, and not for an outage to end
  */
 public record TrioState(
         String trio,
@@ -26,7 +27,8 @@ public record TrioState(
         long fitsFromWindow,
         @Nullable Decision decision,
         List<Integer> bucketLoads,
-        int ableShards) {
+        int ableShards,
+        boolean awaitsALease) {
     /** @param move the window of the move */
     public record Decision(long move, boolean agreed) {}
 }

@@ -248,7 +248,8 @@ final class TestSite {
                         List.of(),
                         List.of(),
                         spansMachines,
-                        0));
+                        0,
+                        List.of()));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (follows && log != null && reading.get(node).add(trio.name())) {

@@ -123,7 +123,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
                 List.of(),
                 List.of(),
                 false,
-                0);
+                0,
+                List.of());
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

@@ -51,6 +51,7 @@ import dev.braid.replica.transfer.SnapshotFetches;
 import dev.braid.replica.transfer.SnapshotShelf;
 import dev.braid.wire.Rope;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,9 +59,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the replicas that the catalog puts on this node, and the site stages that consumers ask of it. */
@@ -184,7 +187,7 @@ public final class ReplicaHost implements Replicas {
         Dataflow flow = dataflow;
         streams.follow(flow);
         code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && catalog.keepsTables(query)));
-        runningCode = catalog.queriesAndJobs().stream()
+        runningCode = flow.queries().stream()
                 .filter(query -> running(query.id()))
                 .map(this::codeOf)
                 .toList();
@@ -197,16 +200,24 @@ public final class ReplicaHost implements Replicas {
         follow(flow);
         if (!beating) scheduleBeat();
         stopReadersOfLostTables();
-        retired.keySet().removeIf(partition -> !running(partition.query()));
+        retired.keySet().removeIf(partition -> !running(partition.query()) || flow.queryOf(partition) == null);
     }
 
     @Override
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
+        reports.sort(Comparator.comparing(report -> distanceFromNow(report.partition())));
         failures.addReports(retired, this::checkpointWindows, reports);
 
         return reports;
+    }
+
+    /** The placer goes by a partition's first report. So variants whose epochs are still to come follow the present one, and past ones come last. */
+    private int distanceFromNow(Partition variant) {
+        Query epoch = Objects.requireNonNull(Objects.requireNonNull(dataflow).queryOf(variant));
+        long present = epoch.plan().windowAt(platform.loop().wallMillis());
+        return epoch.endWindow() <= present ? 2 : epoch.firstWindow() > present ? 1 : 0;
     }
 
     @Override
@@ -319,9 +330,16 @@ public final class ReplicaHost implements Replicas {
             for (Replica replica : flow.catalog().placement().on(self)) {
                 Query query = flow.query(replica.partition().query());
                 if (query == null) continue;
-                // A paused replica goes on from its files.
-                kept.add(StageReplica.directory(query, replica.partition()));
-                if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
+                SequencedSet<Partition> variants =
+                        flow.variants(replica.partition()).sequencedKeySet();
+                for (Partition variant : variants) {
+                    // A paused replica goes on from its files.
+                    kept.add(StageReplica.directory(query, variant));
+                    // Nobody reads a joiner, and the input of an epoch that is over may be out of reach.
+                    boolean needless =
+                            !replica.serving() && !variant.equals(variants.getLast()) && distanceFromNow(variant) == 2;
+                    if (usable(variant) != null && !needless) assigned.put(variant, query);
+                }
             }
         var named = new LinkedHashMap<Baseline.Checkpoint, String>();
         for (Baseline.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
@@ -334,15 +352,19 @@ public final class ReplicaHost implements Replicas {
             Query query = usable(partition);
             StageReplica replica = Objects.requireNonNull(replicas.get(partition));
             if (assigned.containsKey(partition)) replica.stay();
-            if (query != null && replica.isCalled()) assigned.put(partition, query);
+            if (query != null && replica.isCalled() && flow.queryOf(partition) != null) assigned.put(partition, query);
             else standIns.remove(partition);
         }
+        Set<Partition> placedBefore =
+                replicas.keySet().stream().map(Partition::placed).collect(Collectors.toSet());
         for (Partition partition : List.copyOf(replicas.keySet()))
             if (!assigned.containsKey(partition)) retire(partition);
         assigned.forEach((partition, query) -> {
             kept.add(StageReplica.directory(query, partition));
             StageReplica replica = replicas.get(partition);
             if (replica != null) replica.update(flow);
+            else if (placedBefore.contains(partition.placed()) && flow.servesHere(partition))
+                start(flow, query, partition).beginEpoch();
             else start(flow, query, partition);
         });
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
@@ -382,7 +404,8 @@ public final class ReplicaHost implements Replicas {
 
     private void standIn(Partition partition, List<NodeId> silent) {
         Query query = usable(partition);
-        if (query == null || dataflow == null || !dataflow.isServed(partition)) return;
+        if (query == null || dataflow == null || !dataflow.isServed(partition) || dataflow.queryOf(partition) == null)
+            return;
         boolean hasRoom = codeOf(query).isProtected() || platform.loop().load() <= MOST_LOAD_TO_STAND_IN;
         if (standIns.size() >= MOST_STAND_INS || !hasRoom) return;
         standIns.add(partition);
@@ -413,14 +436,14 @@ public final class ReplicaHost implements Replicas {
             if (log == null) continue;
             Function<LogView, SiteStages> begin =
                     view -> new SiteStages(context, topology.site(trio.site()), log.delayedBy(view.lateness()));
-            for (Query query : flow.catalog().queriesAndJobs())
+            for (Query query : flow.queries())
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
                         trios.computeIfAbsent(
                                         new LogView(trio.name(), query.plan().latenessWindows(stage)), begin)
                                 .add(
-                                        query,
+                                        query.widest(),
                                         partition,
                                         codeOf(query),
                                         () -> new MissedReads(
@@ -466,13 +489,15 @@ public final class ReplicaHost implements Replicas {
         if (message instanceof ReplicaMessage.AskPiece ask && ask.name().stored()) serveCheckpoint(from, ask);
         else if (message instanceof ReplicaMessage.OfState answer && !(answer instanceof ReplicaMessage.AskPiece))
             context.fetches().receive(from, answer);
+        else if (message instanceof ReplicaMessage.Dispute dispute)
+            giveUp(dispute.partition(), Failure.broken(dispute.reason()));
         else if (replica != null) replica.receive(from, message);
         else if (message instanceof ReplicaMessage.StandIn call) standIn(call.partition(), call.silent());
         else if (message instanceof ReplicaMessage.Ask ask
                 && combiners.status(ask.partition()) instanceof ReplicaMessage.Status status)
             context.send(from, Messenger.Priority.CONTROL, status);
         else if (message instanceof ReplicaMessage.Ask ask
-                && failures.of(ask.partition()) instanceof Failure failure
+                && failures.of(ask.partition().placed()) instanceof Failure failure
                 && failure.isPause()
                 && checkpointWindows(ask.partition()).isEmpty()) {
             // Silence would have a stand-in called, which would only bring the same work to another node. A table gets
@@ -522,13 +547,13 @@ public final class ReplicaHost implements Replicas {
 
     private void giveUp(Partition partition, Failure failure, long heldBytes) {
         if (!(usable(partition) instanceof Query query)) return;
-        failures.add(query, partition, failure, heldBytes);
+        failures.add(query, partition.placed(), failure, heldBytes);
         follow(Objects.requireNonNull(dataflow));
     }
 
     /** The partition's query, unless that is unknown or over, or a shared job runs it, or this node has given the partition up. */
     private @Nullable Query usable(Partition partition) {
-        boolean usable = running(partition.query()) && failures.of(partition) == null;
+        boolean usable = running(partition.query()) && failures.of(partition.placed()) == null;
         return usable && !Objects.requireNonNull(dataflow).isShared(partition)
                 ? dataflow.query(partition.query())
                 : null;

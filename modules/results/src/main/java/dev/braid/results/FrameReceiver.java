@@ -1,5 +1,6 @@
 package dev.braid.results;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.flow.Producer;
@@ -9,7 +10,7 @@ import dev.braid.replica.resources.Worker;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** A subscription to a final stage, whose frames it renders and hands on in order. */
+/** A subscription to a final stage, whose frames it renders and hands on in order. It goes from each epoch's variant to the next. */
 final class FrameReceiver implements FrameStreams.Sink {
     /** A frame this small takes less time to render than to pass to another thread and back. */
     private static final int SMALL_BYTES = 8192;
@@ -44,6 +45,9 @@ final class FrameReceiver implements FrameStreams.Sink {
     private final Runnable retry = this::pump;
     private FrameStreams.Subscription subscription;
     private Producer producer;
+    private Query version;
+    private Query epoch;
+
     private long next;
     private long wantedBefore;
     private long allowedBefore;
@@ -63,6 +67,8 @@ final class FrameReceiver implements FrameStreams.Sink {
         this.live = live;
         this.listener = listener;
         next = from;
+        version = code.query();
+        epoch = version.epochAt(from);
         worker = new Worker(context.meter, code, failure -> {
             busy = false;
             if (failure.isPause()) context.loop.schedule(RETRY_NANOS, retry);
@@ -83,9 +89,27 @@ final class FrameReceiver implements FrameStreams.Sink {
         return next;
     }
 
-    void follow(Producer changed) {
-        if (!changed.senders().equals(producer.senders())) subscription.senders(changed.senders());
+    /** Subscribes to whoever gives the next window. */
+    void follow() {
+        if (!(context.finalStage(code.query(), next) instanceof Producer changed)) return;
+        version = code.query();
+        epoch = version.epochAt(next);
+        Producer former = producer;
         producer = changed;
+        if (!changed.partition().equals(former.partition())) {
+            subscription.close();
+            frames.clear();
+            allowedBefore = next;
+            subscription = subscribe(next);
+        } else if (!changed.senders().equals(former.senders())) subscription.senders(changed.senders());
+        allow();
+    }
+
+    /** Whether the frames that it holds are of the sites that the next window counts. */
+    @SuppressWarnings("ReferenceEquality") // A newer catalog has another object, and comparing plans takes long.
+    private boolean isInEpoch() {
+        if (version != code.query() || next >= epoch.endWindow()) follow();
+        return version == code.query() && next < epoch.endWindow();
     }
 
     void lookAhead(int windows) {
@@ -95,7 +119,8 @@ final class FrameReceiver implements FrameStreams.Sink {
 
     private void allow() {
         long end = Math.min(
-                Math.min(wantedBefore, listener.limit()), next + Math.max(LEAST_AHEAD, AHEAD_BYTES / frameBytes));
+                Math.min(wantedBefore, Math.min(listener.limit(), epoch.endWindow())),
+                next + Math.max(LEAST_AHEAD, AHEAD_BYTES / frameBytes));
         if (end <= allowedBefore) return;
         allowedBefore = end;
         subscription.allowBefore(end);
@@ -106,26 +131,32 @@ final class FrameReceiver implements FrameStreams.Sink {
         next = window;
         frames.headMap(window).clear();
         subscription.skipTo(window);
+        if (next >= epoch.endWindow()) follow();
     }
 
     void pump() {
         while (!busy
                 && next < listener.limit()
+                && isInEpoch()
                 && frames.containsKey(next)
                 && context.mayTake(producer.partition(), next, retry)
                 && inherited.of(next) instanceof InputMarks.Found marks) {
             long window = next;
             byte[] frame = Objects.requireNonNull(frames.get(window));
+            Query its = epoch;
             if (warm && frame.length <= SMALL_BYTES) {
-                worker.runHere(() -> ResultStore.render(code, frame, marks), stored -> hand(window, stored));
+                worker.runHere(() -> ResultStore.render(code, its, frame, marks), stored -> hand(window, stored));
                 if (window == next) return;
                 continue;
             }
             busy = true;
-            worker.run(live, () -> ResultStore.render(code, frame, marks), stored -> {
+            worker.run(live, () -> ResultStore.render(code, its, frame, marks), stored -> {
                 busy = false;
                 warm = true;
-                if (window == next && next < listener.limit()) hand(window, stored);
+                if (window == next
+                        && next < listener.limit()
+                        && isInEpoch()
+                        && epoch.leftOutSites().equals(its.leftOutSites())) hand(window, stored);
                 pump();
             });
         }

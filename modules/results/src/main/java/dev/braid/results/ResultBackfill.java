@@ -149,9 +149,9 @@ final class ResultBackfill implements FrameReceiver.Listener {
 
     private void ask() {
         List<NodeId> peers = context.peers();
-        Producer stage = context.finalStage(version.query());
+        Producer stage = context.finalStage(version.query(), sought);
         if (stage == null) stopRecomputing();
-        else if (recomputing != null) recomputing.follow(stage);
+        else if (recomputing != null) recomputing.follow();
         else if (asked >= Math.min(peers.size(), PEERS_BEFORE_RECOMPUTING)) recompute(stage);
         boolean urgent = !readers.isEmpty();
         long wait = urgent ? ANSWER_NANOS : BACKGROUND_ANSWER_NANOS;
@@ -185,7 +185,7 @@ final class ResultBackfill implements FrameReceiver.Listener {
 
     /** A window is lost only on the word of every other console node, unless it has once expired, and of the final stage if it still runs. */
     private boolean concludeIfLost() {
-        boolean running = context.finalStage(version.query()) != null;
+        boolean running = context.finalStage(version.query(), sought) != null;
         boolean allLack = lacking.keySet().containsAll(context.peers());
         boolean forgone = sought < expired.before() && asked > context.peers().size();
         if (!running && wasNeverGiven()) {
@@ -196,6 +196,8 @@ final class ResultBackfill implements FrameReceiver.Listener {
         long end = results.stretchEnd(
                 false, sought + 1, allLack ? version.next() : Math.min(version.next(), expired.before()));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
+        if (sought < version.query().timeline().computedFrom())
+            end = Math.min(end, version.query().timeline().computedFrom());
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
         lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
         stop();

@@ -86,6 +86,7 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
         }
         holdForHistory();
         for (Kept each : kept.values()) each.version().follow();
+        if (serving) context.streams.follow(context.dataflow());
         feeds.values().removeIf(VersionChain::isEmpty);
         Set<String> wanted =
                 queries.values().stream().map(ResultStore::directory).collect(Collectors.toSet());

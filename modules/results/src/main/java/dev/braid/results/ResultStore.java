@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Timeline;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
@@ -35,6 +36,9 @@ final class ResultStore {
     /** Comes before the marks that a window has from the results that it read, if it has any. */
     private static final int INHERITED = 2;
 
+    /** Comes before the sites that a window leaves out, if its version began without others. */
+    private static final int LEFT_OUT = 3;
+
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
 
@@ -55,7 +59,7 @@ final class ResultStore {
         recent = new WindowCache(room, RECENT_WINDOWS);
         passing = new WindowCache(room, 2 * READ_WINDOWS);
         store = new WindowStore(platform, directory(query));
-        leftOutSites = query.leftOutSites();
+        leftOutSites = query.withoutTimeline().leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
         tablesLackSites = query.sitesLackingInTables(topology);
         latenessWindows = query.plan().latenessWindows();
@@ -68,13 +72,16 @@ final class ResultStore {
     }
 
     /** What is stored, and passed between nodes, for a frame of the final stage. Any thread may call it. */
-    static byte[] render(QueryCode code, byte[] frame, InputMarks.Found inherited) {
+    static byte[] render(QueryCode code, Query epoch, byte[] frame, InputMarks.Found inherited) {
         FrameEnvelope envelope = FrameEnvelope.decode(frame);
         Result result = Result.of(code.get(), envelope.payload());
         WireWriter out = new WireWriter(result.rowsJson().length + 16)
                 .varint(Math.max(envelope.coverage().totalMissing(), inherited.missingSources()));
         if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
         if (result.tenants() instanceof TenantLayout layout) out.u8(TENANTS).bytes(layout.bytes());
+        if (!epoch.timeline().equals(Timeline.NONE)
+                && !epoch.leftOutSites().equals(epoch.timeline().firstLeftOut()))
+            out.u8(LEFT_OUT).list(epoch.leftOutSites(), WireWriter::text);
         if (!inherited.marks().equals(ResultMarks.NONE))
             out.u8(INHERITED).bytes(inherited.marks().encode());
         return out.raw(result.rowsJson()).toBytes();
@@ -158,7 +165,12 @@ final class ResultStore {
             in.skip(1);
             tenants = new TenantLayout(in.bytes());
         }
-        var marks = new ResultMarks(window < wholeFrom, leftOutSites, keptInTables, tablesLackSites);
+        List<String> leftOut = leftOutSites;
+        if (stored[in.position()] == LEFT_OUT) {
+            in.skip(1);
+            leftOut = in.list(WireReader::text);
+        }
+        var marks = new ResultMarks(window < wholeFrom, leftOut, keptInTables, tablesLackSites);
         if (stored[in.position()] == INHERITED) {
             in.skip(1);
             marks = marks.and(ResultMarks.decode(in.bytes()));

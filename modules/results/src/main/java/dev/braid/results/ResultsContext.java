@@ -11,6 +11,7 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.FencedStreams;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.WorkMeter;
@@ -24,7 +25,7 @@ final class ResultsContext {
     final Platform platform;
     final Loop loop;
     final NodeId self;
-    final FrameStreams streams;
+    final FencedStreams streams;
     final StatusPoller poller;
     final WorkMeter meter;
     final AnswerBudget answers = new AnswerBudget();
@@ -43,7 +44,7 @@ final class ResultsContext {
         this.platform = platform;
         this.self = self;
         this.messenger = messenger;
-        this.streams = streams;
+        this.streams = new FencedStreams(streams);
         loop = platform.loop();
         cached = new WindowCache.Room(loop);
         meter = new WorkMeter(loop, () -> {});
@@ -75,10 +76,10 @@ final class ResultsContext {
         return peers;
     }
 
-    /** Null once the version has no replicas. */
+    /** Who gives a window. Null once the version has no replicas, or the window's epoch has been folded away. */
     @Nullable
-    Producer finalStage(Query query) {
-        return dataflow().finalStage(query);
+    Producer finalStage(Query query, long window) {
+        return window < query.timeline().computedFrom() ? null : dataflow().finalStage(query.epochAt(window));
     }
 
     /** Only a final stage that reads site stages can finish a window inside one site, and so leave no other trace of it. */

@@ -165,7 +165,8 @@ final class VersionResults implements FrameReceiver.Listener {
         code.follow(newer);
         boolean disputed = takeBackDisputed(query.stoppedBecause());
         overran |= !disputed && next > query.reach();
-        if (next > end() || (context.finalStage(query) == null && !query.isOpen())) next = end();
+        next = Math.max(next, query.timeline().computedFrom());
+        if (next > end() || (context.finalStage(query, next) == null && !query.isOpen())) next = end();
         expired.follow(pastRetentionBefore());
     }
 
@@ -177,13 +178,14 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** Brings its subscription into line with the catalog, which may release windows that were held. */
     void follow() {
-        Producer stage = context.finalStage(query);
+        Producer stage = context.finalStage(query, next);
         if (stage == null || complete() || failure != null) {
             closeReceiver();
             return;
         }
         if (receiver == null) receiver = new FrameReceiver(context, code, stage, next, true, this);
-        receiver.follow(stage);
+        receiver.skipTo(next);
+        receiver.follow();
         receiver.lookAhead(LIVE_WINDOWS);
         receiver.pump();
     }
@@ -208,12 +210,13 @@ final class VersionResults implements FrameReceiver.Listener {
         if (syncedAt != next) results.store.sync(() -> {});
         syncedAt = next;
         if (context.loop.nanos() - arrivalNanos >= QUIET_NANOS || present() > next + FAR_WINDOWS) pollPeer();
-        Producer stage = context.finalStage(query);
+        Producer stage = context.finalStage(query, next);
         if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
         receiver.lookAhead(CATCH_UP_WINDOWS);
         waitingFor = context.poller.holdUps(stage, next);
         ReplicaMessage.Status status = context.poller.ask(stage.senders().getFirst(), stage.partition(), next);
-        if (status != null && status.next() > next + FAR_WINDOWS) skipTo(status.next());
+        if (status != null && status.next() > next + FAR_WINDOWS)
+            skipTo(Math.min(status.next(), query.epochAt(next).endWindow()));
         return true;
     }
 

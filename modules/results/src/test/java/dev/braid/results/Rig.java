@@ -6,6 +6,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.Timeline;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -161,6 +163,17 @@ final class Rig {
         return end;
     }
 
+    /** Changes a version's sites as the placer does, and returns the first window of the new epoch. */
+    long recount(long id, long hold, Predicate<String> answers, BiFunction<Timeline, Timeline.Change, Timeline> edit) {
+        Query query = queries.get((int) id - 1);
+        long first = end(query, hold, answers);
+        Timeline before =
+                query.timeline().equals(Timeline.NONE) ? Timeline.beginningWithout(List.of()) : query.timeline();
+        change(query.with(edit.apply(before, new Timeline.Change(first, version + 1, world.millis(), List.of()))));
+        publish();
+        return first;
+    }
+
     /** The same query from another window on, without some sites. */
     Query without(Query query, long first, String... sites) {
         List<String> leftOut = List.of(sites);
@@ -205,7 +218,7 @@ final class Rig {
 
     Replicas.Report report(String node, Partition partition) {
         return on(node).replicas().reports().stream()
-                .filter(report -> report.partition().equals(partition))
+                .filter(report -> report.partition().placed().equals(partition))
                 .findFirst()
                 .orElse(null);
     }
@@ -319,7 +332,8 @@ final class Rig {
                 .filter(each -> each.name().equals(console.query))
                 .filter(each -> each.firstWindow() <= window && window < each.endWindow())
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow()
+                .epochAt(window);
         assertThat(new String(result.rowsJson(), StandardCharsets.UTF_8))
                 .as("window %d at %s", window - FIRST, console.node)
                 .isEqualTo(expected.computeIfAbsent(

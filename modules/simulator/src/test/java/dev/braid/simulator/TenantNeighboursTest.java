@@ -88,8 +88,8 @@ class TenantNeighboursTest extends TableScenario {
     void norAScriptThatAsksThePlacer() {
         startWithRulesBehindANarrowLink(30);
 
-        // One script may be lucky.
-        for (int turn = 0; turn < 8; turn++) {
+        // Several scripts in a row may be lucky.
+        for (int turn = 0; turn < 32; turn++) {
             List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
             world.runFor(Duration.ofSeconds(7));
             assertThat(send("POST sql", insert("b", 1)))

@@ -54,7 +54,7 @@ final class Replanning {
 
     void run() {
         // Nobody was told that these took effect, and their plans are an earlier release's.
-        draft.handovers.removeIf(handover -> handover.successor() != null);
+        draft.handovers.removeIf(Handover::goesOn);
         draft.scripts.clear();
         for (Query mixed : TableNames.withMixedShares(stored.catalog()))
             stops.put(

@@ -104,7 +104,8 @@ final class WireCatalog {
                 List.copyOf(jobs),
                 List.of(),
                 false,
-                expiredBefore);
+                expiredBefore,
+                List.of());
         return new ClusterState(
                 catalog,
                 head.placer(),
@@ -203,7 +204,7 @@ final class WireCatalog {
     }
 
     private static ReplicaId readCopy(WireReader in) {
-        return new ReplicaId(Fields.readPartition(in), Fields.readNode(in));
+        return new ReplicaId(WireTables.readPartition(in), Fields.readNode(in));
     }
 
     private static SliceOrder readSliceOrder(WireReader in) {

@@ -2,6 +2,7 @@ package dev.braid.upgrade;
 
 import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Baseline.Checkpoint;
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
@@ -58,7 +59,7 @@ record WireTables(
                 stage,
                 operator,
                 in.list(_ -> new Checkpoint(
-                        Fields.readPartition(in), formerOperator, in.varint(), Fields.readList(in, Fields::readNode))));
+                        readPartition(in), formerOperator, in.varint(), Fields.readList(in, Fields::readNode))));
     }
 
     /** A version that ran on its own checkpoints starts at its tables' beginning, until the placer has made a baseline of those. */
@@ -122,5 +123,10 @@ record WireTables(
                 false,
                 List.of(),
                 null);
+    }
+
+    static Partition readPartition(WireReader in) {
+        return new Partition(
+                in.varint(), Fields.readInt(in), Fields.readName(in), Fields.readInt(in), Fields.readInt(in));
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
@@ -21,6 +22,8 @@ import dev.braid.operators.plan.CrossRegionStreams;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -51,6 +54,7 @@ final class CatalogPages {
         ObjectNode page = describe(stream);
         ArrayNode spans = page.putArray("left_out");
         var latestFrom = new TreeMap<String, Long>();
+        var lineages = new HashSet<Long>();
         for (Query query : context.state().catalog().queries()) {
             if (query.isRegionalFeed()
                     || query.plan().stages().stream()
@@ -58,18 +62,22 @@ final class CatalogPages {
             for (TableUse use : query.tables())
                 if (!use.table().isKeyed() && !use.table().isOfPanes())
                     latestFrom.merge(query.name(), use.table().inputFromWindow(), Math::min);
-            if (query.leftOutSites().isEmpty()) continue;
-            ObjectNode span = spans.addObject().put("query", query.name()).put("first_window", query.firstWindow());
-            putEnd(span, query);
-            ApiJson.putTexts(span, "sites", query.leftOutSites());
+            var absences = new ArrayList<>(LeftOutSpan.of(query));
+            if (lineages.add(query.lineage().firstVersion()))
+                absences.addAll(0, context.state().catalog().pastAbsencesOf(query));
+            for (LeftOutSpan absence : absences) {
+                ObjectNode span =
+                        spans.addObject().put("query", query.name()).put("first_window", absence.firstWindow());
+                putEnd(span, absence.endWindow());
+                span.putArray("sites").add(absence.site());
+            }
         }
         latestFrom.forEach(page.putObject("latest_from")::put);
         call.answer(page);
     }
 
-    private static void putEnd(ObjectNode page, Query query) {
-        ApiJson.putOptional(
-                page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
+    private static void putEnd(ObjectNode page, long window) {
+        ApiJson.putOptional(page, "end_window", window == Query.OPEN ? OptionalLong.empty() : OptionalLong.of(window));
     }
 
     void queries(Call call) {
@@ -144,7 +152,7 @@ final class CatalogPages {
         ObjectNode page = ApiJson.object().put("name", query.name()).put("id", query.id());
         page.put("state", stateOf(query));
         page.put("stopped_because", query.stoppedBecause()).put("first_window", query.firstWindow());
-        putEnd(page, query);
+        putEnd(page, query.endWindow());
         page.put("input_from_window", query.inputFromWindow());
         page.put("priority", query.priority().label()).put("paused_because", query.pausedBecause());
         query.tables().stream()

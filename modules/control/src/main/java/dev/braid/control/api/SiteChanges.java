@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds, suspends and resumes sites. The placer then gives each query that is concerned a new version. */
+/** Adds, suspends and resumes sites. The placer then changes the sites of each query that is concerned. */
 final class SiteChanges {
     private static final double SUSPEND_SECONDS = 20;
 
@@ -172,7 +172,7 @@ final class SiteChanges {
 
     private long firstWindowWithout(Query open, List<String> sites) {
         long first = open.firstWindow();
-        for (Query version : context.state().chain(open.name()).reversed()) {
+        for (Query version : context.state().epochs(open.name()).reversed()) {
             if (QuerySites.counts(context.state(), version, sites)) break;
             if (!Collections.disjoint(version.leftOutSites(), sites)) first = version.firstWindow();
         }

@@ -114,6 +114,13 @@ public record ClusterState(
         return chain;
     }
 
+    /** The same, with each version divided where its sites change. */
+    public List<Query> epochs(String name) {
+        return chain(name).stream()
+                .flatMap(version -> version.epochs().stream())
+                .toList();
+    }
+
     /** False for a version that only changes the sites of the one before it, and for a feed that starts after its query. */
     public boolean beginsAText(Query version) {
         String name = Query.parentName(version.name());

@@ -3,6 +3,7 @@ package dev.braid.control.catalog;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.PastAbsence;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -39,6 +40,7 @@ public final class Draft {
     public final List<KeyedTable> keyedTables = new ArrayList<>();
     public final List<Query> queries = new ArrayList<>();
     public final List<SharedJob> sharedJobs = new ArrayList<>();
+    public final List<PastAbsence> pastAbsences = new ArrayList<>();
     public final List<TrioInput> inputs = new ArrayList<>();
     public final List<Replica> replicas = new ArrayList<>();
     public final SortedSet<String> revokedTokens = new TreeSet<>();
@@ -88,6 +90,7 @@ public final class Draft {
         fill(queries, catalog.queries());
         fill(sharedJobs, catalog.sharedJobs());
         fill(inputs, catalog.inputs());
+        fill(pastAbsences, catalog.pastAbsences());
         fill(replicas, catalog.replicas());
         keepWindows = catalog.keepWindows();
         keptFromWindow = catalog.keptFromWindow();
@@ -323,6 +326,17 @@ public final class Draft {
         leaveJob(query.id());
     }
 
+    /** Gives each shared job the sites that its members count. */
+    public void alignJobs() {
+        sharedJobs.replaceAll(job -> new SharedJob(
+                job.query()
+                        .withSitesOf(queries.stream()
+                                .filter(query -> job.members().contains(query.id()))
+                                .toList()),
+                job.members(),
+                job.served()));
+    }
+
     public void removeJob(long id) {
         sharedJobs.removeIf(job -> job.id() == id);
         removeReplicas(id);
@@ -397,7 +411,8 @@ public final class Draft {
                 List.copyOf(sharedJobs),
                 List.copyOf(keyedTables),
                 spansMachines,
-                keptFromWindow);
+                keptFromWindow,
+                List.copyOf(pastAbsences));
         return new ClusterState(
                 catalog,
                 placer,

@@ -65,7 +65,7 @@ public final class Fields {
 
     public static void writePartition(WireWriter out, Partition partition) {
         out.varint(partition.query()).varint(partition.stage()).text(partition.zone());
-        out.varint(partition.slice()).varint(partition.slices());
+        out.varint(partition.slice()).varint(partition.slices()).varint(partition.variant());
     }
 
     /** A window for each partition. */
@@ -83,6 +83,6 @@ public final class Fields {
     }
 
     public static Partition readPartition(WireReader in) {
-        return new Partition(in.varint(), readInt(in), readName(in), readInt(in), readInt(in));
+        return new Partition(in.varint(), readInt(in), readName(in), readInt(in), readInt(in), in.varint());
     }
 }

@@ -19,6 +19,7 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
     @JsonSubTypes({
         @JsonSubTypes.Type(Replace.class),
         @JsonSubTypes.Type(Renew.class),
+        @JsonSubTypes.Type(Recount.class),
         @JsonSubTypes.Type(Replan.class),
         @JsonSubTypes.Type(Drop.class),
         @JsonSubTypes.Type(Stop.class)
@@ -42,6 +43,9 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
      */
     public record Replan(Query version, List<Integer> sources) implements Purpose {}
 
+    /** The same version goes on in a new epoch, without some sites and with others. */
+    public record Recount(List<String> leaving, List<String> returning) implements Purpose {}
+
     public record Drop() implements Purpose {}
 
     public record Stop(String reason) implements Purpose {}
@@ -61,8 +65,13 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
             case Replace(Query text) -> text;
             case Renew renew -> renew.version();
             case Replan replan -> replan.version();
-            case Drop _, Stop _ -> null;
+            case Recount _, Drop _, Stop _ -> null;
         };
+    }
+
+    /** Whether the query has windows after the change. */
+    public boolean goesOn() {
+        return purpose instanceof Recount || successor() != null;
     }
 
     public List<String> admits() {
@@ -83,6 +92,7 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
 
     /** The sites that the successor leaves out by its own option, whether or not they are suspended. */
     public List<String> silentSites() {
+        if (purpose instanceof Recount recount) return recount.leaving();
         return successor() instanceof Query successor ? silentSitesOf(successor) : List.of();
     }
 

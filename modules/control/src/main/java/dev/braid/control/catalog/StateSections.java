@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.PastAbsence;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.Timeline;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -17,15 +19,20 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a state into sections, so that a change costs only those that it touches: a move rewrites a few hundred bytes, not every site and plan. */
 public final class StateSections {
     static final String MEMBERS = "members";
+    private static final long WINDOWS_IN_A_SECTION = 3600;
 
     private static final TypeFactory TYPES = TypeFactory.defaultInstance();
 
@@ -34,10 +41,17 @@ public final class StateSections {
 
     private record Job(long id, List<Long> members, List<Long> served) {}
 
+    /** Versions mostly change their sites together, so one entry has the timeline of them all. */
+    private record SharedTimeline(Timeline timeline, List<Long> queries) {}
+
+    private record Hold(long window, List<Long> queries) {}
+
     private record Binding(Digest query, int place) {}
 
     private final Sections sections;
     private final @Nullable Topology earlier;
+    private final Map<Long, Timeline> timelines = new HashMap<>();
+    private final Map<Long, Long> holds = new HashMap<>();
     private final List<Placement.Group> replicas = new ArrayList<>();
 
     private StateSections(Sections sections, @Nullable Topology earlier) {
@@ -87,14 +101,37 @@ public final class StateSections {
         parts.put("forced", state.forcedSites());
         parts.put("failures", state.failures());
         parts.put("scripts", state.scripts());
+        parts.put("timelines", grouped(catalog, Query::timeline, Timeline.NONE, SharedTimeline::new));
+        parts.put("holds", grouped(catalog, Query::holdWindow, Query.OPEN, Hold::new));
+        Map<String, List<PastAbsence>> hours = catalog.pastAbsences().stream()
+                .collect(Collectors.groupingBy(
+                        absence -> "absences/" + absence.span().endWindow() / WINDOWS_IN_A_SECTION,
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        parts.put("absences", List.copyOf(hours.keySet()));
+        parts.putAll(hours);
         for (Query query : catalog.queriesAndJobs()) {
             String plan = PlanIdentity.nameOf(query.plan());
             parts.put("plan-of/" + query.id(), plan);
             parts.putIfAbsent("plan/" + plan, query.plan());
-            parts.put("query/" + query.id(), query.with(NO_PLAN));
+            parts.put(
+                    "query/" + query.id(),
+                    query.withoutTimeline().holdingAt(Query.OPEN).with(NO_PLAN));
             parts.put("replicas/" + query.id(), catalog.placement().ofQuery(query.id()));
         }
         return parts;
+    }
+
+    /** An entry for each value that some versions have, apart from the usual one. */
+    private static <V, E> List<E> grouped(
+            Catalog catalog, Function<Query, V> value, V usual, BiFunction<V, List<Long>, E> entry) {
+        Map<V, List<Long>> ids = catalog.queries().stream()
+                .collect(Collectors.groupingBy(
+                        value, LinkedHashMap::new, Collectors.mapping(Query::id, Collectors.toList())));
+        ids.remove(usual);
+        return ids.entrySet().stream()
+                .map(group -> entry.apply(group.getKey(), group.getValue()))
+                .toList();
     }
 
     /** @param earlier is kept if no site has changed, since those who follow the catalog redo much for a new topology */
@@ -134,6 +171,9 @@ public final class StateSections {
     }
 
     private Catalog catalog(long version) {
+        for (SharedTimeline shared : list("timelines", SharedTimeline.class))
+            for (long id : shared.queries()) timelines.put(id, shared.timeline());
+        for (Hold hold : list("holds", Hold.class)) for (long id : hold.queries()) holds.put(id, hold.window());
         List<Query> queries =
                 list("queries", Long.class).stream().map(this::query).toList();
         List<SharedJob> jobs = list("jobs", Job.class).stream()
@@ -153,7 +193,10 @@ public final class StateSections {
                 jobs,
                 list("tables", KeyedTable.class),
                 sections.has("spans-machines") && one("spans-machines", Boolean.class),
-                one("kept-from", Long.class));
+                one("kept-from", Long.class),
+                list("absences", String.class).stream()
+                        .flatMap(hour -> list(hour, PastAbsence.class).stream())
+                        .toList());
     }
 
     /** Also notes its replicas. */
@@ -162,7 +205,9 @@ public final class StateSections {
         String name = one("plan-of/" + id, String.class);
         QueryPlan plan = one("plan/" + name, QueryPlan.class);
         Function<byte[], Query> bare = decoder(TYPES.constructType(Query.class));
-        return sections.read("query/" + id, bare.andThen(query -> query.with(plan)));
+        Query query = sections.read("query/" + id, bare.andThen(stored -> stored.with(plan)))
+                .with(timelines.getOrDefault(id, Timeline.NONE));
+        return holds.get(id) instanceof Long window ? query.holdingAt(window) : query;
     }
 
     private <T> T one(String name, Class<T> type) {

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
@@ -46,6 +47,11 @@ public final class ClusterView {
     /** A trio that is further ahead of the rest has wrong clocks, which must not put off every change. */
     private static final long LONGEST_DELAY_MILLIS = 30_000;
 
+    /** A quiet site is asked this many times, this far apart, before it is missed. */
+    private static final int POLLS = 4;
+
+    private static final long POLL_NANOS = Seconds.nanos(0.2);
+
     private static final int KEPT_DIGESTS = 32;
     private static final int KEPT_ORIGINS = 3;
 
@@ -64,6 +70,9 @@ public final class ClusterView {
 
         double load;
         boolean heard;
+        /** Its whole site has left questions unanswered for as long as some query waits. */
+        boolean isMissed;
+
         Health said = Health.UNKNOWN;
 
         @Nullable
@@ -78,7 +87,11 @@ public final class ClusterView {
     private final Map<NodeId, Seen> nodes = new LinkedHashMap<>();
     private final Map<ReplicaId, NavigableMap<Long, Digest>> digests = new HashMap<>();
     private LinkHistory links = new LinkHistory();
+    private final Map<String, Integer> unansweredPolls = new HashMap<>();
     private Runnable listener = () -> {};
+    private Runnable lossListener = () -> {};
+    private long patienceNanos = Long.MAX_VALUE;
+    private boolean isListening;
     private boolean watching;
     private @Nullable NodeId formerPlacer;
     private boolean wasPaused;
@@ -108,6 +121,11 @@ public final class ClusterView {
         this.listener = listener;
     }
 
+    /** Calls back when a whole site is missed sooner than its nodes would be. */
+    public void onLoss(Runnable listener) {
+        lossListener = listener;
+    }
+
     /** Call every second while this node is the placer. Asks after the groups that are late. */
     public void tick() {
         watch();
@@ -118,6 +136,36 @@ public final class ClusterView {
                     channel.send(group.get(polls % group.size()), MessageKind.POLL);
         reckonTime();
         countFormerPlacersSilence();
+        if (!isListening) listenForLosses();
+    }
+
+    /** Some queries wait less long for a site than it takes to miss a node. Counting polls keeps a pause of this node's own from passing for silence. */
+    private void listenForLosses() {
+        isListening = watching && patienceNanos < 2 * periodNanos + UNREACHABLE_NANOS;
+        if (!isListening) return;
+        loop.schedule(POLL_NANOS, this::listenForLosses);
+        for (Site site : store.state().topology().sites()) {
+            List<Seen> all = site.nodes().stream()
+                    .map(node -> Objects.requireNonNull(nodes.get(node.id())))
+                    .toList();
+            long quietNanos = loop.nanos()
+                    - all.stream().mapToLong(seen -> seen.mentionedNanos).max().orElse(0);
+            if (quietNanos < patienceNanos - POLLS * POLL_NANOS
+                    || !site.nodes().stream().anyMatch(node -> isUp(node.id()))) unansweredPolls.remove(site.name());
+            else if (unansweredPolls.merge(site.name(), 1, Integer::sum) <= POLLS || quietNanos < patienceNanos)
+                for (Node node : site.nodes().subList(0, Math.min(all.size(), Trios.SIZE)))
+                    channel.send(node.id(), MessageKind.POLL);
+            else {
+                all.forEach(seen -> seen.isMissed = true);
+                lossListener.run();
+            }
+        }
+    }
+
+    /** Whether none of a site's nodes can be heard, and they have had the time. */
+    public boolean isOutOfReach(Site site) {
+        return site.nodes().stream()
+                .allMatch(node -> health(node.id()) == Health.UNREACHABLE || health(node.id()) == Health.DOWN);
     }
 
     /**
@@ -176,6 +224,7 @@ public final class ClusterView {
         sinceNanos = loop.nanos();
         for (Seen seen : nodes.values()) {
             seen.mentionedNanos = sinceNanos;
+            seen.isMissed = false;
             if (seen.said == Health.UP) seen.said = Health.UNKNOWN;
         }
     }
@@ -183,7 +232,7 @@ public final class ClusterView {
     public Health health(NodeId node) {
         Seen seen = nodes.get(node);
         if (seen == null) return Health.UNKNOWN;
-        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + UNREACHABLE_NANOS
+        return seen.isMissed || loop.nanos() - seen.mentionedNanos > 2 * periodNanos + UNREACHABLE_NANOS
                 ? Health.UNREACHABLE
                 : seen.said;
     }
@@ -235,6 +284,7 @@ public final class ClusterView {
         Seen seen = nodes.get(node);
         return seen == null
                 || seen.said == Health.UNKNOWN
+                || seen.isMissed
                 || loop.nanos() - seen.mentionedNanos > periodNanos + LATE_NANOS;
     }
 
@@ -339,8 +389,9 @@ public final class ClusterView {
     }
 
     /** The recent digests of a copy whose partition is being moved. */
-    public NavigableMap<Long, Digest> digests(ReplicaId copy) {
-        return digests.getOrDefault(copy, Collections.emptyNavigableMap());
+    public NavigableMap<Long, Digest> digests(ReplicaId copy, long variant) {
+        return digests.getOrDefault(
+                new ReplicaId(copy.partition().inVariant(variant), copy.node()), Collections.emptyNavigableMap());
     }
 
     public LinkHistory links() {
@@ -416,6 +467,7 @@ public final class ClusterView {
         }
         if (!watching) return;
         periodNanos = ReportGroups.periodNanos(state.topology());
+        patienceNanos = ReportGroups.patienceNanos(state.catalog());
         nodes.keySet().removeIf(node -> !state.topology().contains(node));
         for (Node node : state.topology().nodes()) {
             if (nodes.containsKey(node.id())) continue;
@@ -426,7 +478,7 @@ public final class ClusterView {
         }
         var moving = new HashSet<Partition>();
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) moving.add(joiner.partition());
-        digests.keySet().removeIf(copy -> !moving.contains(copy.partition()));
+        digests.keySet().removeIf(copy -> !moving.contains(copy.partition().placed()));
     }
 
     private void note(Liveness liveness, NodeId reporter) {
@@ -438,6 +490,7 @@ public final class ClusterView {
                 - (reporter.equals(channel.self()) ? 0 : channel.roundTripNanos(reporter) / 2);
         boolean wasUp = isUp(liveness.node());
         seen.mentionedNanos = now;
+        seen.isMissed = false;
         if (!liveness.alive()) {
             // Another part of a divided group may hear it, or it may report for itself.
             long patience = seen.report != null && liveness.ageMillis() > 10_000

@@ -65,6 +65,18 @@ public final class Lag {
                 && sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= windows;
     }
 
+    /** Whether it could seal, and only gives some sources the time that they were promised. */
+    public static boolean awaitsALease(ClusterView view, Trio trio) {
+        List<NodeReport> reports = trio.members().stream()
+                .filter(member -> !view.isOverdue(member))
+                .map(view::report)
+                .filter(Objects::nonNull)
+                .toList();
+        return reports.size() > trio.members().size() / 2
+                && reports.stream()
+                        .anyMatch(report -> report.triosAwaitingLeases().contains(trio.name()));
+    }
+
     /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */
     public static long silentMillis(ClusterView view, Trio trio) {
         if (sealsOnTime(view, trio)) return 0;

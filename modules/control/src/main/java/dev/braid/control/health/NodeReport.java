@@ -70,7 +70,8 @@ public record NodeReport(
         Ingest.LogSpace logSpace,
         SortedMap<NodeId, Long> peersAwayMillis,
         Seating seating,
-        List<Replicas.MissingShare> missingShares) {
+        List<Replicas.MissingShare> missingShares,
+        List<String> triosAwaitingLeases) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;
@@ -101,9 +102,10 @@ public record NodeReport(
         return settled || settledTrios.contains(trio);
     }
 
+    /** Of the variant that matters most now. */
     public Replicas.@Nullable Report replica(Partition partition) {
         for (Replicas.Report report : replicas)
-            if (report.partition().equals(partition) && report.failure() == null) return report;
+            if (report.partition().placed().equals(partition) && report.failure() == null) return report;
         return null;
     }
 

@@ -114,7 +114,9 @@ public final class ReportBuilder {
         running.clear();
         for (Query query : state.running()) running.add(query.id());
         isReseating = state.triosOf(self).stream().anyMatch(trio -> trio.heir() != null);
-        awaited = !state.handovers().isEmpty() && state.topology().siteOf(self).consoles();
+        awaited = state.handovers().stream()
+                .anyMatch(handover -> (handover.urgent() && handover.goesOn())
+                        || state.topology().siteOf(self).consoles());
         for (Replica replica : state.replicasOn(self))
             awaited |=
                     compared.contains(replica.partition()) || !state.handovers().isEmpty();
@@ -167,7 +169,7 @@ public final class ReportBuilder {
         boolean settled = hasTables && settledTrios.size() == sealedBefore.size();
         var reports = new ArrayList<Replicas.Report>();
         for (Replicas.Report report : replicas.reports())
-            reports.add(compared.contains(report.partition()) ? report : withoutDigests(report));
+            reports.add(compared.contains(report.partition().placed()) ? report : withoutDigests(report));
         var standings = new ArrayList<Results.Standing>();
         long endedSafeBefore = Long.MAX_VALUE;
         for (Results.Standing standing : results.standings()) {
@@ -209,7 +211,11 @@ public final class ReportBuilder {
                 ingest.logSpace(),
                 ingest.peersAwayMillis(),
                 reportedSeating,
-                replicas.missingShares());
+                replicas.missingShares(),
+                ingest.trios().stream()
+                        .filter(TrioState::awaitsALease)
+                        .map(TrioState::trio)
+                        .toList());
     }
 
     private NodeReport.BucketNews newsOf(TrioState trio) {

@@ -83,6 +83,7 @@ final class ReportCodec {
                         .text(share.key())
                         .varint(share.firstWindow())
                         .varint(share.lostBefore()));
+        Fields.writeTexts(out, report.triosAwaitingLeases());
         return out.toBytes();
     }
 
@@ -150,7 +151,8 @@ final class ReportCodec {
                 new Ingest.LogSpace(in.varint(), in.varint()),
                 readMap(in, Fields::readNode, WireReader::varint),
                 readSeating(in),
-                in.list(_ -> new Replicas.MissingShare(in.text(), in.text(), in.varint(), in.varint())));
+                in.list(_ -> new Replicas.MissingShare(in.text(), in.text(), in.varint(), in.varint())),
+                Fields.readTexts(in));
     }
 
     private static void writeSeating(WireWriter out, Seating seating) {

@@ -41,6 +41,9 @@ public final class Reporter {
     private final SortedMap<NodeId, Mate> group = new TreeMap<>();
     private @Nullable ClusterState state;
     private long periodNanos;
+    /** Whether the placer must hear of the group at every tick, to miss its site in time. */
+    private boolean isBrisk;
+
     private long reportedNanos;
     private long detailedNanos;
     private long forwardedNanos;
@@ -71,6 +74,7 @@ public final class Reporter {
         state = newer;
         reportBuilder.follow(newer);
         periodNanos = ReportGroups.periodNanos(newer.topology());
+        isBrisk = ReportGroups.patienceNanos(newer.catalog()) <= periodNanos + Seconds.nanos(1);
         List<NodeId> around = ReportGroups.around(channel.self(), newer.topology());
         group.keySet().retainAll(around);
         for (NodeId node : around) {
@@ -108,7 +112,7 @@ public final class Reporter {
                 channel.sendRoutine(mate, channel.start(MessageKind.HELLO));
         if (reports) report(reportBuilder.isAwaited());
         boolean isHead = head.equals(channel.self());
-        if (isHead && (!wasHead || hasFreshLoss() || now - forwardedNanos >= periodNanos - SLACK_NANOS))
+        if (isHead && (!wasHead || isBrisk || hasFreshLoss() || now - forwardedNanos >= periodNanos - SLACK_NANOS))
             forward(state.placer());
         wasHead = isHead;
     }

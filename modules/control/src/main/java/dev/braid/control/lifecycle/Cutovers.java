@@ -73,10 +73,18 @@ final class Cutovers {
     /** Whether one of a version's trios obeys the hold, so that no node can finish a window past the present. */
     boolean isStarved(ClusterState state, Query version, Handover handover) {
         if (starvesALoneNode(state, version, node -> hasHeard(node, handover))) return true;
-        return state.sourcesOf(version).stream()
+        return steadySourcesOf(state, version).stream()
                 .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
                         && trio.members().stream()
                                 .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    /** Those that none of its epochs can do without. */
+    private static List<Trio> steadySourcesOf(ClusterState state, Query version) {
+        return state.sourcesOf(version).stream()
+                .filter(trio -> version.timeline().absences().stream()
+                        .noneMatch(absence -> absence.trios().contains(trio.name())))
+                .toList();
     }
 
     /** Whether a version reads results, and at most one node fails to obey. That one takes them only from others: see {@link Dataflow}. */
@@ -106,7 +114,7 @@ final class Cutovers {
 
     /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */
     boolean canConfirmAhead(ClusterState state, Query query) {
-        return state.sourcesOf(query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
+        return steadySourcesOf(state, query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
                 || starvesALoneNode(state, query, view::isUp)
                 || state.topology().sites().stream()
                         .filter(Site::consoles)
@@ -158,7 +166,7 @@ final class Cutovers {
         List<Query> ending =
                 chain.stream().filter(query -> query.endWindow() > end).toList();
         List<Node> inDoubt = state.topology().nodes().stream()
-                .filter(node -> isInDoubt(node.id(), end + leastLateness(ending)))
+                .filter(node -> isInDoubt(node.id(), end + leastLateness(ending)) && !isFencedOff(node, ending, end))
                 .toList();
         if (inDoubt.stream()
                 .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
@@ -195,7 +203,7 @@ final class Cutovers {
 
     /** The first window of a version that no console node can have, or its end. */
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
-        long reached = finishedBefore(given, query, query.finalStage(), "");
+        long reached = finishedBefore(state, given, query, query.finalStage(), "");
         // A failed replica gives no more, not even what it had finished, and it counts the window that failed.
         if (broken)
             reached = someConsoleRemembers(state, reached - 1 + query.plan().latenessWindows()) ? 0 : reached - 1;
@@ -271,24 +279,36 @@ final class Cutovers {
         return reportedMillis(node) - report.upMillis() > windowMillis;
     }
 
+    /** Whether a node has been out of touch since before a window's sites were decided. It can't have shown the token that this window needs. */
+    private boolean isFencedOff(Node node, List<Query> ending, long window) {
+        long lastTouch = view.latestMillis() - Seconds.toMillis(view.isolatedNanos(node.id()));
+        return view.report(node.id()) == null
+                && !ending.isEmpty()
+                && ending.getFirst().timeline().hidesFrom(node.site(), window, lastTouch);
+    }
+
     /** A final replica that can't be asked may have finished whatever all its inputs have given. */
     private static long suppliedBefore(ClusterState state, Query query, Map<Partition, Long> given) {
         if (Dataflow.finalStageReadsSites(query.plan())) return 0;
         long supplied = Long.MAX_VALUE;
         for (Stage.Edge edge : query.plan().stages().getLast().inputs())
             for (String zone : Zones.feeding(state.topology(), query, edge, "")) {
-                long finished = Math.max(query.inputFromWindow(), finishedBefore(given, query, edge.from(), zone));
+                long finished =
+                        Math.max(query.inputFromWindow(), finishedBefore(state, given, query, edge.from(), zone));
                 supplied = Math.min(supplied, finished + edge.lagWindows());
             }
         return supplied == Long.MAX_VALUE ? 0 : supplied;
     }
 
     /** How far the best replica of every slice has come, in the best way in which the zone is sliced. */
-    private static long finishedBefore(Map<Partition, Long> given, Query query, int stage, String zone) {
+    private static long finishedBefore(
+            ClusterState state, Map<Partition, Long> given, Query query, int stage, String zone) {
+        long variant = Zones.variant(state.topology(), query, stage, zone);
         var slices = new TreeMap<KeyRange, Long>();
         given.forEach((partition, window) -> {
             if (partition.query() == query.id()
                     && partition.stage() == stage
+                    && partition.variant() == variant
                     && partition.zone().equals(zone)) slices.put(partition.range(), window);
         });
         // For each hash at which a slice ends, how far all the keys before it have come.

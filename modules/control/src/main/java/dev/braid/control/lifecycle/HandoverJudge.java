@@ -1,6 +1,7 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Timeline;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -33,7 +34,7 @@ public final class HandoverJudge {
     public void checkMayForget(ClusterState state, List<Node> consoleNodes) {
         for (Query query : state.catalog().queries())
             for (Node node : consoleNodes)
-                if (query.isOpen() && cutovers.mayBeAhead(state, state.chain(query.name()), node.id()))
+                if (query.isOpen() && cutovers.mayBeAhead(state, state.epochs(query.name()), node.id()))
                     throw new Refusal(
                             409,
                             node.id() + " is silent, and its consoles may have windows of " + query.name()
@@ -64,12 +65,12 @@ public final class HandoverJudge {
 
     /** The first window that a query has not given. */
     long cut(ClusterState state, String name) {
-        return cutovers.firstNotGiven(state, state.chain(name), 0, false);
+        return cutovers.firstNotGiven(state, state.epochs(name), 0, false);
     }
 
     /** The same for a query that has failed, and so finishes no window that is under way. */
     long cutAfterFailure(ClusterState state, String name) {
-        return cutovers.firstNotGiven(state, state.chain(name), 0, true);
+        return cutovers.firstNotGiven(state, state.epochs(name), 0, true);
     }
 
     /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */
@@ -99,14 +100,14 @@ public final class HandoverJudge {
 
     /** Empty until all who count have confirmed the hold, and while consoles might disagree with a successor. */
     OptionalLong agreedEnd(ClusterState state, Handover handover) {
-        List<Query> chain = state.chain(handover.name());
+        List<Query> chain = state.epochs(handover.name());
         if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
             return OptionalLong.empty();
         if (handover.purpose() instanceof Handover.Stop) return endOfFailed(state, chain, handover);
         boolean doubted = handover.urgent()
                 && !isForced(state, handover)
-                && doubt(state, handover.name(), handover.successor() != null) != null;
-        if (doubted && handover.successor() != null) return OptionalLong.empty();
+                && doubt(state, handover.name(), handover.goesOn()) != null;
+        if (doubted && handover.goesOn()) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
         long earliest = Math.max(
@@ -126,7 +127,9 @@ public final class HandoverJudge {
         for (Query failed : chain)
             if (state.failures().get(failed.id()) instanceof PendingStop stop
                     && failed.firstWindow() <= known
-                    && !failed.lineage().limitsChanged()) {
+                    && !failed.lineage().limitsChanged()
+                    // The replica may have failed on the input of other sites than the window counts.
+                    && failed.timeline().equals(Timeline.NONE)) {
                 long impossible = Math.max(stop.impossibleWindow(), failed.firstWindow());
                 // A console that has passed the window shows that its input was not to blame.
                 if (known <= impossible && stop.impossibleWindow() < failed.endWindow())
@@ -152,22 +155,22 @@ public final class HandoverJudge {
                 || !(handover.purpose() instanceof Handover.Renew)
                 || !handover.silentSites().isEmpty()) return false;
         long cut = cut(state, handover.name());
-        return state.chain(handover.name()).stream()
+        return state.epochs(handover.name()).stream()
                 .anyMatch(
                         version -> version.endWindow() > cut && QuerySites.counts(state, version, state.forcedSites()));
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
     private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
-        List<Query> chain = state.chain(name);
+        List<Query> chain = state.epochs(name);
         long cut = cut(state, name);
         if (cut < chain.getLast().lineage().doubtedBefore())
             return "consoles may already have had window " + cut + " of " + name + " before it was stopped";
         return cutovers.doubt(state, chain, cut, byTestimony);
     }
 
-    private List<String> silentConsoleSites(ClusterState state, String name, List<String> leaving) {
-        Set<String> awaited = awaitedSites(state, state.chain(name), leaving);
+    List<String> silentConsoleSites(ClusterState state, String name, List<String> leaving) {
+        Set<String> awaited = awaitedSites(state, state.epochs(name), leaving);
         return state.topology().sites().stream()
                 .filter(site -> site.consoles() && awaited.contains(site.name()))
                 .filter(site -> site.nodes().stream()

@@ -52,7 +52,7 @@ public final class Handovers {
     public static void begin(ClusterState state, Draft draft, Handover handover) {
         Event event = switch (handover.purpose()) {
             case Handover.Replace _ -> Event.DECLARE;
-            case Handover.Renew _, Handover.Replan _ -> Event.RENEW;
+            case Handover.Renew _, Handover.Recount _, Handover.Replan _ -> Event.RENEW;
             case Handover.Drop _ -> Event.DROP;
             case Handover.Stop _ -> Event.FAIL;
         };
@@ -101,6 +101,14 @@ public final class Handovers {
                 || new Successors(view, state, new Draft(state), renewal, end).obstacle() == null;
     }
 
+    /** Whether consoles wait for a site to be left out, and that is about to be confirmed. Any other change would be agreed first. */
+    public boolean isPressing(ClusterState state) {
+        return state.handovers().stream()
+                .anyMatch(handover -> handover.urgent()
+                        && handover.purpose() instanceof Handover.Recount
+                        && patience.isFresh(handover));
+    }
+
     long extraLeadWindows() {
         return patience.extraLeadWindows();
     }
@@ -108,11 +116,11 @@ public final class Handovers {
     /** The handovers that one version began end together, or not at all. A drop or a stop waits for no other. */
     public void advance(ClusterState state, Draft draft) {
         for (Handover handover : state.handovers())
-            if (handover.successor() == null)
+            if (!handover.goesOn())
                 judge.agreedEnd(state, handover).ifPresent(end -> endAlone(state, draft, handover, end));
         replans.advance(state, draft);
         Map<Long, List<Handover>> groups = state.handovers().stream()
-                .filter(handover -> handover.successor() != null && !handover.isReplan())
+                .filter(handover -> handover.goesOn() && !handover.isReplan())
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         patience.follow(groups.keySet());
         scripts.follow(state);
@@ -243,12 +251,15 @@ public final class Handovers {
     private static void conclude(ClusterView view, ClusterState state, Draft draft, Handover handover, long agreedEnd) {
         QueryLife.step(draft, handover.name(), Event.AGREE, () -> {
             release(draft, handover);
-            new ChainCut(view, state, draft, handover).at(agreedEnd);
+            if (handover.purpose() instanceof Handover.Recount recount)
+                new Recounts(view, state, draft).conclude(handover, recount, agreedEnd);
+            else new ChainCut(view, state, draft, handover).at(agreedEnd);
         });
     }
 
     private static void logEnd(Handover handover, long agreedEnd) {
-        LOG.info("The present version of {} ends before window {}", handover.name(), agreedEnd);
+        if (!(handover.purpose() instanceof Handover.Recount))
+            LOG.info("The present version of {} ends before window {}", handover.name(), agreedEnd);
     }
 
     private static void giveUp(Draft draft, Handover handover) {

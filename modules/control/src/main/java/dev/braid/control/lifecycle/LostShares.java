@@ -32,13 +32,20 @@ public final class LostShares {
         for (Query version : state.running())
             for (TableUse use : version.tables())
                 use.withSharesOf(draft.inputs).lostShares().forEach((trio, window) -> {
-                    if (window > use.firstWindowAt(trio) && version.trios().contains(trio))
+                    if (window > use.firstWindowAt(trio) && counts(version, trio))
                         Stops.note(
                                 state,
                                 draft,
                                 version.id(),
                                 StopReasons.shareLost(draft.topology.trio(trio).site()));
                 });
+    }
+
+    private boolean counts(Query version, String trio) {
+        List<Query> epochs = version.epochs();
+        return epochs.stream()
+                .filter(epoch -> epoch.equals(epochs.getLast()) || epoch.endWindow() > view.present(version.plan()))
+                .anyMatch(epoch -> epoch.trios().contains(trio));
     }
 
     private TrioInput withLosses(TrioInput feed, Draft draft) {

@@ -60,7 +60,7 @@ public enum QueryLife {
             if (handover.name().equals(name))
                 return switch (handover.purpose()) {
                     case Handover.Replace _ -> REPLACING;
-                    case Handover.Renew _, Handover.Replan _ -> RENEWING;
+                    case Handover.Renew _, Handover.Recount _, Handover.Replan _ -> RENEWING;
                     case Handover.Drop _ -> DROPPING;
                     case Handover.Stop _ -> STOPPING;
                 };

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.Fault;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.CheckpointHolders;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryOptions;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
@@ -33,6 +35,7 @@ public final class QuerySites {
     private record Seal(long before, long seenMillis) {}
 
     private final Map<String, Seal> lastSeals = new HashMap<>();
+    private final Probations probations;
     private final ClusterView view;
     private final Handovers handovers;
     private final HandoverJudge judge;
@@ -41,6 +44,7 @@ public final class QuerySites {
         this.view = view;
         this.handovers = handovers;
         judge = new HandoverJudge(view);
+        probations = new Probations(view);
     }
 
     /** Why a version can't go on without these sites with the certainty that consoles agree, or null if it can. */
@@ -61,6 +65,7 @@ public final class QuerySites {
     /** Starts new versions of each query whose sites or streams should change. */
     public void renewVersions(ClusterState state, Draft draft) {
         noteSeals(state);
+        probations.review(state);
         for (Query query : state.catalog().queries())
             if (query.isOpen() && QueryLife.of(draft, query.name()).allows(QueryLife.Event.RENEW))
                 Fault.contain(
@@ -72,38 +77,67 @@ public final class QuerySites {
         if (freeEarlier(state, draft, query)) return;
         List<String> silent = silentSites(state, query);
         var absent = new ArrayList<>(silent);
-        long ready = view.ahead(state.chain(query.name()), leadOf(query));
+        long ready = view.ahead(state.chain(query.name()), leadOf(state, query));
         absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
         List<String> wanted = draft.triosFor(query.plan(), absent);
         if (wanted.isEmpty()) return;
 
-        boolean outdated = !wanted.equals(query.trios())
-                || missesAStream(state, query, wanted)
+        boolean needsAVersion = missesAStream(state, query, wanted)
                 || omitsASuspendedSite(state, query)
                 || !query.triosLackingAt(Math.max(ready, query.firstWindow()))
                         .equals(query.triosLackingAt(query.firstWindow()))
                 || query.hasThirdSite() != draft.hasThirdSiteFor(query)
                 || new TableChoice(view, state, draft, query, query).canRejoin();
-        if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
-            renewAhead(state, draft, query.leavingOut(silent), List.of());
-        else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
+        boolean outdated = needsAVersion || !wanted.equals(query.trios());
+        if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query)) {
+            if (needsAVersion || !recountAhead(state, draft, query, wanted))
+                renewAhead(state, draft, query.leavingOut(silent), List.of());
+        } else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
     }
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
-        long ready = view.ahead(state.chain(query.name()), leadOf(query) + handovers.extraLeadWindows());
-        long end = Math.max(ready, query.firstWindow());
         Handovers.begin(
-                state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
+                state,
+                draft,
+                Handover.planned(
+                        query.name(), new Handover.Renew(query, admits), readyAt(state, query), draft.version));
     }
 
-    /** How far ahead a planned change of sites takes effect, at least. */
-    private static long leadOf(Query query) {
-        return Handovers.LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
+    /** The same with no new version. False if that can't be. */
+    private boolean recountAhead(ClusterState state, Draft draft, Query query, List<String> wanted) {
+        var recounts = new Recounts(view, state, draft);
+        var recount = new Handover.Recount(
+                recounts.sitesOf(query.trios().stream()
+                        .filter(trio -> !wanted.contains(trio))
+                        .toList()),
+                recounts.sitesOf(wanted.stream()
+                        .filter(trio -> !query.trios().contains(trio))
+                        .toList()));
+        long end = readyAt(state, query);
+        if (!(recounts.after(query, recount, end) instanceof Query changed)
+                || !changed.trios().equals(wanted)) return false;
+        Handovers.begin(state, draft, Handover.planned(query.name(), recount, end, draft.version));
+        return true;
+    }
+
+    private long readyAt(ClusterState state, Query query) {
+        return Math.max(
+                query.firstWindow(),
+                view.ahead(state.chain(query.name()), leadOf(state, query) + handovers.extraLeadWindows()));
+    }
+
+    /** How far ahead a planned change of sites takes effect, at least. A shared job must gather the history of all its members. */
+    private static long leadOf(ClusterState state, Query query) {
+        long lookBack = Math.max(
+                Horizons.lookBack(query.plan()),
+                Horizons.lookBack(state.catalog().runnerOf(query, 0).plan()));
+        return Handovers.LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, lookBack);
     }
 
     /** Has a version's text go on with the draft's sites from its first window that is held up. */
-    private static Handover renewalAtOnce(ClusterState state, Draft draft, Query version) {
+    private static Handover renewalAtOnce(ClusterState state, Draft draft, Query epoch) {
+        Query version = Objects.requireNonNull(state.findQuery(epoch.id())).leavingOut(epoch.leftOutSites());
         return Handover.urgent(
                 Successors.firstWithItsText(state, version), new Handover.Renew(version, List.of()), draft.version);
     }
@@ -113,7 +147,9 @@ public final class QuerySites {
         Handover handover = renewalAtOnce(state, draft, version);
         // A version that has all its input needs its replicas, and not other sites.
         long cut = judge.cut(state, version.name());
-        if (cut >= version.endWindow() || judge.obstacle(state, draft, handover) != null) return false;
+        if (cut >= version.endWindow()) return false;
+        if (recountAtOnce(state, draft, version, cut)) return true;
+        if (judge.obstacle(state, draft, handover) != null) return false;
         // One that counts the same trios would only lose its catch-up, and be renewed again.
         if (!new Successors(view, state, draft, handover, Math.max(cut, handover.earliestEnd())).leavesATrioOut())
             return false;
@@ -121,9 +157,33 @@ public final class QuerySites {
         return true;
     }
 
+    /** The same with no new version. A site that was still to return holds no window up, so its return is only called off. */
+    private boolean recountAtOnce(ClusterState state, Draft draft, Query epoch, long cut) {
+        var recounts = new Recounts(view, state, draft);
+        Query version = Objects.requireNonNull(state.findQuery(epoch.id()));
+        ToLongFunction<String> firstCounting = site -> version.timeline().firstCounting(site, cut);
+        List<String> leaving = recounts.sitesOf(version.widest().trios()).stream()
+                .filter(site -> draft.suspendedSites.contains(site)
+                        || epoch.leftOutSites().contains(site))
+                .filter(site -> firstCounting.applyAsLong(site) != Query.OPEN)
+                .toList();
+        var recount = new Handover.Recount(leaving, List.of());
+        if (leaving.isEmpty() || recounts.after(version, recount, cut) == null) return false;
+        long first = leaving.stream().mapToLong(firstCounting).min().orElseThrow();
+        List<Query> chain = state.epochs(version.name());
+        boolean isAhead = first > view.ahead(chain, Handovers.LEAD_WINDOWS)
+                && judge.silentConsoleSites(state, version.name(), leaving).isEmpty();
+        Handover handover = isAhead
+                ? Handover.planned(version.name(), recount, first, draft.version)
+                : Handover.urgent(chain.getFirst(), recount, draft.version);
+        if (!isAhead && judge.obstacle(state, draft, handover) != null) return false;
+        Handovers.begin(state, draft, handover);
+        return true;
+    }
+
     /** Renews a version that can't reach its end because of a site that it need not wait for. False if there is none, or it must wait. */
     private boolean freeEarlier(ClusterState state, Draft draft, Query open) {
-        for (Query version : state.chain(open.name())) {
+        for (Query version : state.epochs(open.name())) {
             if (version.isOpen()) break;
             List<String> silent = silentSites(state, version);
             var leaving = new ArrayList<>(state.suspendedSites());
@@ -137,7 +197,7 @@ public final class QuerySites {
 
     /** The first version that keeps an open query from going on without these sites, if any does. */
     public static @Nullable Query firstCounting(ClusterView view, ClusterState state, Query open, List<String> sites) {
-        for (Query version : state.chain(open.name()))
+        for (Query version : state.epochs(open.name()))
             if (version.isOpen() ? counts(state, version, sites) : isHeldUp(view, state, version, sites))
                 return version;
         return null;
@@ -147,7 +207,7 @@ public final class QuerySites {
         return state.triosOf(version).stream().anyMatch(trio -> sites.contains(trio.site()));
     }
 
-    /** The sites that a query leaves out by its own option: from when they have been silent too long until they seal on time. */
+    /** The sites that a query leaves out by its own option: from when they have been silent too long until they have sealed on time for long enough. */
     public List<String> silentSites(ClusterState state, Query query) {
         QueryOptions options = query.plan().options();
         if (!options.leavesSitesOut()) return List.of();
@@ -156,7 +216,7 @@ public final class QuerySites {
                 .map(state.topology()::trio)
                 .filter(trio -> !state.suspendedSites().contains(trio.site()))
                 .filter(trio -> query.leftOutSites().contains(trio.site())
-                        ? !keepsUp(state, trio)
+                        ? !keepsUp(state, trio) || probations.lasts(trio.site())
                         : query.trios().contains(trio.name())
                                 && !keepsUp(state, trio)
                                 && silentMillis(state, trio) >= options.leaveOutAfterMillis())
@@ -228,6 +288,7 @@ public final class QuerySites {
                         || open.isEmpty()
                         || !open.stream().allMatch(trio -> keepsUp(state, trio))) continue;
                 if (state.running().stream()
+                        .flatMap(version -> version.epochs().stream())
                         .anyMatch(version -> Zones.misses(version, site, stream)
                                 && !version.leftOutSites().contains(site.name())
                                 && !hasSealedAllOf(open, version))) continue;
@@ -339,15 +400,29 @@ public final class QuerySites {
         return Lag.sealsWithinGrace(view, state.catalog(), trio);
     }
 
-    /** A trio that is sealing its backlog is late, but not silent. A new one owes nothing until its first window has ended. */
+    /** A trio that is sealing its backlog is late, but not silent, and so is one that waits for a lease. A new one owes nothing until its first window has ended. */
     private long silentMillis(ClusterState state, Trio trio) {
-        long behind = Lag.silentMillis(view, trio);
+        long silent = Lag.silentMillis(view, trio);
+        if (Lag.awaitsALease(view, trio)) return 0;
+        if (lastSeals.get(trio.name()) instanceof Seal seal)
+            silent = Math.min(silent, view.millis() - seal.seenMillis());
+        if (view.isOutOfReach(state.topology().site(trio.site())))
+            silent = Math.max(
+                    silent,
+                    Seconds.toMillis(trio.members().stream()
+                            .mapToLong(view::silentNanos)
+                            .min()
+                            .orElse(0)));
         for (TrioInput feed : state.catalog().inputs())
             if (feed.trio().equals(trio.name()))
-                behind = Math.min(behind, view.millis() - Windows.endMillis(feed.firstWindow()));
-        return lastSeals.get(trio.name()) instanceof Seal seal
-                ? Math.min(behind, view.millis() - seal.seenMillis())
-                : behind;
+                silent = Math.min(silent, view.millis() - Windows.endMillis(feed.firstWindow()));
+        // One that reports may have sealed since it last did.
+        return silent
+                - Seconds.toMillis(trio.members().stream()
+                        .filter(member -> view.report(member) != null && !view.isOverdue(member))
+                        .mapToLong(view::reportAgeNanos)
+                        .min()
+                        .orElse(0));
     }
 
     private void noteSeals(ClusterState state) {
@@ -355,7 +430,7 @@ public final class QuerySites {
             long before = Lag.sealedBefore(view, trio);
             Seal last = lastSeals.get(trio.name());
             // The first report doesn't tell when that window was sealed.
-            if (before > 0 && (last == null || before > last.before()))
+            if (before > 0 && (last == null || before > last.before() || Lag.awaitsALease(view, trio)))
                 lastSeals.put(trio.name(), new Seal(before, last == null ? 0 : view.millis()));
         }
     }

@@ -101,7 +101,9 @@ public final class Readers {
     /** The text that a name is about to have. Null if it has none, or is being dropped. */
     private static @Nullable Query coming(Draft draft, String name) {
         for (Handover handover : draft.handovers)
-            if (handover.name().equals(name) && handover.stoppedBecause() == null) return handover.successor();
+            if (handover.name().equals(name)
+                    && handover.stoppedBecause() == null
+                    && !(handover.purpose() instanceof Handover.Recount)) return handover.successor();
         return draft.toState().newest(name);
     }
 

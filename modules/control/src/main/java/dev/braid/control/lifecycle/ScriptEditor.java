@@ -156,7 +156,10 @@ public final class ScriptEditor {
         Query old = state.newest(name);
         boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
         // A script that is sent again finds its change made or under way.
-        Query coming = state.findHandover(name) instanceof Handover handover ? handover.successor() : old;
+        Query coming = state.findHandover(name) instanceof Handover handover
+                        && !(handover.purpose() instanceof Handover.Recount)
+                ? handover.successor()
+                : old;
         if (coming != null && coming.isOpen() && isSame(coming, declared)) return;
         if (exists && !declared.replace())
             throw new Refusal(409, "the query " + name + " exists; write CREATE OR REPLACE to change it");

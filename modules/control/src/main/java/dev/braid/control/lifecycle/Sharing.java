@@ -1,9 +1,12 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
 import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -58,12 +61,26 @@ public final class Sharing {
         for (SharedJob job : state.catalog().sharedJobs()) {
             if (CatalogSize.bytesOf(job.query().plan()) > CatalogSize.MOST_JOB_BYTES)
                 dissolve(draft, job, "an earlier release made its plan too large");
+            if (namesVariantsOtherwise(state, job))
+                dissolve(draft, job, "a site that is left out gained a stream after some of them began");
             if (!job.served().isEmpty() || !draft.sharedJobs.contains(job)) continue;
             if (!job.members().stream().allMatch(id -> isOpen(draft, id))) draft.removeJob(job.id());
             else if (draft.handovers.isEmpty() && isOnTime(state, job)) switchTo(job, draft);
         }
         for (Proposal proposal : proposals) start(proposal, draft);
+        draft.alignJobs();
         review(state);
+    }
+
+    /** A job serves a member's {@linkplain Zones#variant variant} from its own of the same name, so left-out sites must feed both alike. */
+    private static boolean namesVariantsOtherwise(ClusterState state, SharedJob job) {
+        for (long id : job.members())
+            if (state.findQuery(id) instanceof Query member)
+                for (LeftOutSpan span : LeftOutSpan.of(member))
+                    if (state.topology().findSite(span.site()) instanceof Site site)
+                        for (String stream : site.gainedStreams().keySet())
+                            if (Zones.misses(member, site, stream) && site.feeds(stream, job.id())) return true;
+        return false;
     }
 
     /** Its members get stages of their own again, where the one at fault, if any, fails alone. */

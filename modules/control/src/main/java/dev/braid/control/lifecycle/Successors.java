@@ -75,7 +75,7 @@ final class Successors {
                 else begin(text, chain.getLast(), Query.OPEN);
             }
             case Handover.Stop _ -> takeOverFromFailure(past);
-            case Handover.Drop _ -> {}
+            case Handover.Recount _, Handover.Drop _ -> {}
         }
     }
 
@@ -110,6 +110,7 @@ final class Successors {
     /** Whether some version would no longer count a trio that it does. */
     boolean leavesATrioOut() {
         return chain.stream()
+                .flatMap(version -> version.epochs().stream())
                 .anyMatch(old -> versions.stream()
                         .filter(next -> next.firstWindow() < old.endWindow() && old.firstWindow() < next.endWindow())
                         .anyMatch(next -> !triosOf(next).containsAll(old.trios())));

@@ -1,11 +1,13 @@
 package dev.braid.control.messaging;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The nodes of a site watch each other in small groups, and one of each group reports for it. So a node talks to a few
@@ -38,6 +40,16 @@ public final class ReportGroups {
         return around(node, topology).stream()
                 .filter(mate -> !mate.equals(node))
                 .toList();
+    }
+
+    /** The least time for which some query waits for a silent site. */
+    public static long patienceNanos(Catalog catalog) {
+        return catalog.queries().stream()
+                .filter(query -> query.isOpen() && query.plan().options().leavesSitesOut())
+                .mapToLong(query ->
+                        TimeUnit.MILLISECONDS.toNanos(query.plan().options().leaveOutAfterMillis()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** How often a group with no news reports: more rarely in a large cluster, so that the placer's share is bounded. */

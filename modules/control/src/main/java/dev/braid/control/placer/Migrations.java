@@ -239,9 +239,10 @@ final class Migrations {
                             && !other.equals(joiner)
                             && !fitness.isLost(other.node()))
                     .toList();
-        for (var digest : view.digests(joiner).descendingMap().entrySet())
+        long variant = report.partition().variant();
+        for (var digest : view.digests(joiner, variant).descendingMap().entrySet())
             for (ReplicaId twin : twins) {
-                Digest theirs = view.digests(twin).get(digest.getKey());
+                Digest theirs = view.digests(twin, variant).get(digest.getKey());
                 if (theirs == null) continue;
                 if (theirs.equals(digest.getValue())) return true;
                 Stops.note(

@@ -43,13 +43,16 @@ final class Passes {
     void run(ClusterState base, Draft draft) {
         ClusterState state = base;
         while (!due.isEmpty()) {
-            Pass pass = due.removeFirst();
-            ClusterState before = state;
-            if (draft.attempt(pass.work(), () -> runChecked(pass, before, draft)) instanceof Fault fault)
-                draft.faults.add(fault);
+            runOnly(due.removeFirst(), state, draft);
             if (draft.needsPlacing(base)) return;
             state = draft.asChanged(state);
         }
+    }
+
+    /** The others keep their turn. */
+    void runOnly(Pass pass, ClusterState state, Draft draft) {
+        if (draft.attempt(pass.work(), () -> runChecked(pass, state, draft)) instanceof Fault fault)
+            draft.faults.add(fault);
     }
 
     private static void runChecked(Pass pass, ClusterState state, Draft draft) {

@@ -52,9 +52,12 @@ public final class Placer {
         final Retirement retirement = new Retirement(loop, view);
         final Passes passes = new Passes(loop.random());
 
+        final Pass endingVersions = new Pass("ending versions", handovers::advance);
+        final Pass changingSites = new Pass("changing queries' sites", querySites::renewVersions);
+
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
         final List<Pass> prompt = List.of(
-                new Pass("ending versions", handovers::advance),
+                endingVersions,
                 new Pass("finishing moves of seats", reseating::finish),
                 new Pass("stopping failed queries", stops::advance),
                 new Pass("beginning moves", reconciler::apply),
@@ -64,7 +67,7 @@ public final class Placer {
 
         /** These look at every site and query, so they run only twice in a period of the reports: each second, up to 100 sites. */
         final List<Pass> periodic = List.of(
-                new Pass("changing queries' sites", querySites::renewVersions),
+                changingSites,
                 new Pass("checking queries against each other", stops::review),
                 new Pass("opening gained streams", querySites::openGainedStreams),
                 new Pass("opening new sites", querySites::admitNewSites),
@@ -123,6 +126,11 @@ public final class Placer {
         editor = new CatalogEditor(loop, faults, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
         view.onReport(() -> {
             if (store.state().hasUnfinishedWork()) workSoon();
+        });
+        view.onLoss(() -> {
+            if (term == null) return;
+            term.passes.schedule(List.of(term.changingSites));
+            loop.defer(this::work);
         });
         store.watch(() -> loop.defer(editor::proceed));
     }
@@ -199,7 +207,9 @@ public final class Placer {
         now.passes.schedule(now.prompt);
         editor.change(
                 draft -> {
-                    now.passes.run(store.state(), draft);
+                    if (now.handovers.isPressing(store.state()))
+                        now.passes.runOnly(now.endingVersions, store.state(), draft);
+                    else now.passes.run(store.state(), draft);
                     if (!draft.differsFrom(store.state())) return;
                     draft.failureScores.clear();
                     draft.failureScores.addAll(now.fitness.failureScores());

@@ -1,10 +1,12 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.LeftOutSpan;
+import dev.braid.catalog.PastAbsence;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.TextColumnKind;
+import dev.braid.catalog.Timeline;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
@@ -21,6 +23,7 @@ import dev.braid.control.table.Baselines;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.results.Results;
+import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +51,12 @@ final class Retirement {
     void advance(ClusterState state, Draft draft) {
         List<Query> running = state.running();
         endedNanos.keySet().removeIf(id -> running.stream().noneMatch(query -> query.id() == id));
+        forgetAbsences(state, draft);
         for (Query query : state.catalog().queries()) {
-            if (query.isOpen() || state.findHandover(query.name()) != null) continue;
-            if (!running.contains(query)) {
+            if (state.findHandover(query.name()) != null) continue;
+            if (query.isOpen()) {
+                foldOldestEpoch(state, draft, query);
+            } else if (!running.contains(query)) {
                 if (agesFrom(query) < loop.clock().keptFrom(view.present(query.plan()), draft.keepWindows)
                         && !awaitsMend(state, query)
                         && !awaitsReaders(state, query)
@@ -67,6 +73,27 @@ final class Retirement {
                 else removeReplicas(state, draft, query);
             }
         }
+    }
+
+    /** Once the consoles have all its windows, nothing computes them again. */
+    private void foldOldestEpoch(ClusterState state, Draft draft, Query version) {
+        if (version.timeline().changes().size() < 2
+                || state.chain(version.name()).size() > 1) return;
+        Timeline folded = version.timeline().folded();
+        long end = folded.computedFrom();
+        if (end > version.firstWindow() && !haveConsoles(state, version.spanning(version.firstWindow(), end))) return;
+        for (LeftOutSpan span : LeftOutSpan.of(version))
+            if (span.endWindow() <= end)
+                PastAbsence.add(draft.pastAbsences, span, version.lineage().firstVersion());
+        draft.changeVersion(version.id(), query -> query.with(folded));
+    }
+
+    private void forgetAbsences(ClusterState state, Draft draft) {
+        long keepWindows = state.catalog().queries().stream()
+                .mapToLong(query -> query.plan().options().retentionWindows())
+                .reduce(draft.keepWindows, Math::max);
+        long keptFrom = Math.min(draft.safeBeforeWindow, loop.clock().keptFrom(Windows.of(view.millis()), keepWindows));
+        draft.pastAbsences.removeIf(absence -> absence.span().endWindow() <= keptFrom);
     }
 
     private static boolean awaitsReaders(ClusterState state, Query ended) {
@@ -170,7 +197,8 @@ final class Retirement {
     }
 
     private static boolean readsSuspendedSite(ClusterState state, Query query) {
-        return state.triosOf(query).stream()
+        return query.epochs().stream()
+                .flatMap(epoch -> state.triosOf(epoch).stream())
                 .anyMatch(trio -> state.suspendedSites().contains(trio.site()));
     }
 
@@ -217,7 +245,10 @@ final class Retirement {
             return waited > LONGEST_SYNC_NANOS || (waited > Seconds.nanos(5) && areGivenWindowsSafe(state, query));
         }
         // Versions go in order, so that those which run have no gap between them.
-        if (state.running().stream().anyMatch(earlier -> follows(query, earlier))) return false;
+        return state.running().stream().noneMatch(earlier -> follows(query, earlier)) && haveConsoles(state, query);
+    }
+
+    private boolean haveConsoles(ClusterState state, Query query) {
         int gateways = 0;
         int safe = 0;
         for (Node node : gateways(state)) {

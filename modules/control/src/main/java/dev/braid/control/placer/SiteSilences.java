@@ -30,7 +30,13 @@ final class SiteSilences {
                     .mapToLong(node -> view.silentNanos(node.id()))
                     .min()
                     .orElse(Long.MAX_VALUE);
-            if (silentNanos < NOTED_NANOS) continue;
+            boolean isLeftOut = state.catalog().queries().stream()
+                    .anyMatch(query -> query.isOpen() && query.leftOutSites().contains(site.name()));
+            boolean isSilent = noted == null
+                    ? view.isOutOfReach(site)
+                    : site.nodes().stream().noneMatch(node -> view.isUp(node.id()));
+            // A later suspension's proof needs to know of one that is left out, however soon.
+            if (silentNanos < NOTED_NANOS && !(isLeftOut && isSilent)) continue;
             long since = view.millis() - Seconds.toMillis(silentNanos);
             draft.silences.add(
                     noted != null && since <= noted.sinceMillis() + SLACK_MILLIS

@@ -318,7 +318,9 @@ final class Sizing {
         if (report.version() >= state.catalog().version()) return false;
         List<Partition> placed =
                 state.replicasOn(node).stream().map(Replica::partition).toList();
-        return report.replicas().stream().anyMatch(held -> held.stateBytes() > 0 && !placed.contains(held.partition()));
+        return report.replicas().stream()
+                .anyMatch(held -> held.stateBytes() > 0
+                        && !placed.contains(held.partition().placed()));
     }
 
     /** A slice is as hot as its cooler twin, since one slow machine is another matter. */

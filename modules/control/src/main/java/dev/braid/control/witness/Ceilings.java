@@ -2,6 +2,7 @@ package dev.braid.control.witness;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
@@ -13,13 +14,13 @@ import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Gate;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far this node may go with each partition that it passes on. A ceiling stays ahead while windows flow, so none of them
@@ -46,7 +47,10 @@ public final class Ceilings implements Gate {
     private final long life;
     private final Map<Partition, Ceiling> ceilings = new LinkedHashMap<>();
     private final Map<Long, Query> queries = new HashMap<>();
-    private final Set<Long> bound = new HashSet<>();
+    /** By query, the epochs in which this node keeps to its ceilings. */
+    private final Map<Long, List<Query>> bound = new HashMap<>();
+
+    private @Nullable Topology topology;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Runnable shortage = () -> {};
 
@@ -79,7 +83,7 @@ public final class Ceilings implements Gate {
         if (query == null || query.plan().stages().get(partition.stage()).scope() == Stage.Scope.SITE) return true;
         Ceiling ceiling = ceilings.computeIfAbsent(partition, _ -> new Ceiling());
         if (window >= ceiling.given) ceiling.usedNanos = loop.nanos();
-        if (window < ceiling.noted || !bound.contains(query.id())) {
+        if (window < ceiling.noted || !isBoundFor(partition)) {
             ceiling.given = Math.max(ceiling.given, window + 1);
             return true;
         }
@@ -97,13 +101,29 @@ public final class Ceilings implements Gate {
     }
 
     void follow(ClusterState state) {
+        topology = state.topology();
         queries.clear();
         bound.clear();
         for (Query query : state.running()) {
             queries.put(query.id(), query);
-            if (binds(state.topology(), query, self)) bound.add(query.id());
+            List<Query> binding = query.epochs().stream()
+                    .filter(epoch -> binds(state.topology(), epoch, self))
+                    .toList();
+            if (!binding.isEmpty()) bound.put(query.id(), binding);
         }
-        ceilings.keySet().removeIf(partition -> !queries.containsKey(partition.query()));
+        ceilings.keySet()
+                .removeIf(partition ->
+                        !(queries.get(partition.query()) instanceof Query query) || !serves(partition, query.epochs()));
+    }
+
+    private boolean isBoundFor(Partition partition) {
+        return serves(partition, bound.getOrDefault(partition.query(), List.of()));
+    }
+
+    private boolean serves(Partition partition, List<Query> epochs) {
+        return epochs.stream()
+                .anyMatch(epoch -> partition.variant()
+                        == Zones.variant(Objects.requireNonNull(topology), epoch, partition.stage(), partition.zone()));
     }
 
     boolean isBound() {

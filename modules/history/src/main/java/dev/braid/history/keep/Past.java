@@ -27,7 +27,14 @@ import java.util.stream.Stream;
  * @param awaited the windows after those that are due. Other nodes may have them.
  * @param ended whether no more windows will come unless its text is replaced
  */
-public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended)
+public record Past(
+        List<Query> versions,
+        long firstVersion,
+        Span kept,
+        long readableFrom,
+        Span awaited,
+        boolean ended,
+        Catalog catalog)
         implements Holding {
     /** The very oldest windows could expire while a question copies them. */
     private static final long EXPIRING_WINDOWS = 2;
@@ -51,7 +58,7 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
                         versions.getFirst().firstWindow())
                 : Math.max(newest.lineage().fromWindow(), clock.keptFrom(present, retention));
         var awaited = new Span(Math.max(from, next), byClock);
-        return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended);
+        return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended, catalog);
     }
 
     /** Windows that were lost or skipped end what consoles can read. They have not expired, so they are a gap. */
@@ -80,8 +87,9 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
 
     /** The sites that its windows left out, and when. */
     public List<LeftOutSpan> leftOut() {
-        return versions.stream()
-                .flatMap(version -> LeftOutSpan.upTo(version).stream())
+        return Stream.concat(
+                        catalog.pastAbsencesOf(newest()).stream(),
+                        versions.stream().flatMap(version -> LeftOutSpan.upTo(version).stream()))
                 .toList();
     }
 

@@ -106,6 +106,10 @@ public final class GracePeriod {
         }));
     }
 
+    public boolean awaitsALease() {
+        return isRunning() && rule != Rule.OUTAGE_GRACE && rule != Rule.RELEASED;
+    }
+
     /** Looks at the sources again in the next pass. */
     public void reconsider() {
         lookIsDue = true;

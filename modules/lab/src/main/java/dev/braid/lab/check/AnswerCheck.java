@@ -91,6 +91,13 @@ final class AnswerCheck {
                 Promise.EXACT, answer.query() + " " + evidence.describe(answer.window()) + " should be " + right);
     }
 
+    List<String> leftOut(String query, long window) {
+        return answers.getOrDefault(window, Map.of()).getOrDefault(query, Set.of()).stream()
+                .map(WatchRecord.Answer::leftOut)
+                .findFirst()
+                .orElse(List.of());
+    }
+
     int missingSources(String query, long window) {
         return answers.getOrDefault(window, Map.of()).getOrDefault(query, Set.of()).stream()
                 .mapToInt(WatchRecord.Answer::missingSources)

@@ -5,7 +5,9 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 
@@ -16,7 +18,7 @@ final class ReceiptCheck {
 
     private final RunFacts evidence;
     private final Map<Long, Integer> mayBeMissing = new HashMap<>();
-    private final Map<Long, Integer> mustBeMissing = new HashMap<>();
+    private final Map<Long, List<String>> sitesOfDeaths = new HashMap<>();
 
     ReceiptCheck(RunFacts evidence) {
         this.evidence = evidence;
@@ -29,7 +31,10 @@ final class ReceiptCheck {
         for (long window = evidence.clock.firstMeasuredWindow(); window <= last; window++) {
             int said = results.missingSources(query, window);
             String what = evidence.describe(window) + " has " + said + " missing sources";
-            int least = mustBeMissing.getOrDefault(window, 0);
+            List<String> leftOut = results.leftOut(query, window);
+            long least = sitesOfDeaths.getOrDefault(window, List.of()).stream()
+                    .filter(site -> !leftOut.contains(site))
+                    .count();
             if (said >= 0 && said < least)
                 evidence.findings.add(Promise.EXACT, what + ", but " + least + " died in it");
             if (said > mayBeMissing.getOrDefault(window, 0)
@@ -60,7 +65,10 @@ final class ReceiptCheck {
         }
         if (source.life().dies() && sent.batches() > 0) {
             long uncovered = (evidence.clock.startMillis() + source.until(sent.batches() - 1)) / 1000;
-            if (late.isEmpty()) mustBeMissing.merge(uncovered, 1, Integer::sum);
+            if (late.isEmpty())
+                sitesOfDeaths
+                        .computeIfAbsent(uncovered, _ -> new ArrayList<>())
+                        .add(source.site().name());
             for (long w = uncovered; w <= evidence.lastWindow(); w++) mayBeMissing.merge(w, 1, Integer::sum);
         }
     }

@@ -97,7 +97,11 @@ public record Scenario(
     public record Consoles(int count, int sites, int queriesEach) {}
 
     public record Queries(
-            List<String> lanternet, int generated, List<RunTimeQuery> runTime, Map<String, String> scripts) {}
+            List<String> lanternet,
+            int generated,
+            List<RunTimeQuery> runTime,
+            Map<String, String> scripts,
+            String leaveOutAfter) {}
 
     /**
      * A query that steps create, and perhaps replace and drop. Its versions are copies of generated queries. Consoles

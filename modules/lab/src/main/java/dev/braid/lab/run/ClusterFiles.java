@@ -80,7 +80,9 @@ public final class ClusterFiles {
         for (CheckedQuery query : CheckedQuery.standing(scenario))
             if (!query.braidSelect().isEmpty())
                 script.append("\nCREATE QUERY " + query.name() + " AS " + query.braidSelect() + ";\n");
-        Files.writeString(launcher.directory().resolve(QUERIES), script);
+        Files.writeString(
+                launcher.directory().resolve(QUERIES),
+                leavingSitesOut(script.toString(), scenario.queries().leaveOutAfter()));
         for (var own : scenario.queries().scripts().entrySet())
             Files.writeString(launcher.directory().resolve(own.getKey() + ".sql"), own.getValue());
         for (Scenario.RunTimeQuery query : scenario.queries().runTime())
@@ -89,6 +91,13 @@ public final class ClusterFiles {
                         launcher.directory().resolve(query.name() + "-" + (i + 1) + ".sql"),
                         (i == 0 ? "CREATE" : "CREATE OR REPLACE") + " QUERY " + query.name() + " AS "
                                 + CheckedQuery.named(query.versions().get(i)).braidSelect() + ";\n");
+    }
+
+    private static String leavingSitesOut(String script, String after) {
+        if (after.isEmpty()) return script;
+        String option = "$1 WITH (leave_out_after = '" + after + "'";
+        return script.replaceAll("(CREATE QUERY \\w+) WITH \\(", option + ", ")
+                .replaceAll("(CREATE QUERY \\w+) AS", option + ") AS");
     }
 
     private static List<List<Plan.Node>> firstTrios(Plan.Site site) {

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
@@ -18,14 +19,18 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.TableBranch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a node's streams see it: who produces what. */
@@ -33,14 +38,23 @@ public final class Dataflow {
 
     private final Catalog catalog;
     private final NodeId self;
-    private final Map<Long, Query> queries = new HashMap<>();
+    private final Map<Long, Query> queries = new LinkedHashMap<>();
 
     private final Map<String, TrioInput> feeds = new HashMap<>();
+    private final Map<Long, List<Query>> epochs = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
         this.self = self;
-        for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
+        for (Query query : catalog.queries()) queries.put(query.id(), query);
+        for (SharedJob job : catalog.sharedJobs())
+            queries.put(
+                    job.id(),
+                    job.query()
+                            .withSitesOf(job.members().stream()
+                                    .flatMap(id -> Stream.ofNullable(queries.get(id)))
+                                    .map(Query::widest)
+                                    .toList()));
         for (TrioInput feed : catalog.inputs()) feeds.putIfAbsent(feed.trio(), feed);
     }
 
@@ -48,8 +62,47 @@ public final class Dataflow {
         return catalog;
     }
 
+    /** The versions, and then the shared jobs' queries, which have every trio that a member may count. */
+    public Collection<Query> queries() {
+        return queries.values();
+    }
+
     public @Nullable Query query(long id) {
         return queries.get(id);
+    }
+
+    /** The variants that a placed partition must give, oldest first, each with its query as it sees that: over the epochs that need it. */
+    public SequencedMap<Partition, Query> variants(Partition partition) {
+        var variants = new LinkedHashMap<Partition, Query>();
+        for (Query epoch : epochs.computeIfAbsent(partition.query(), this::epochsOf))
+            variants.merge(
+                    partition.inVariant(Zones.variant(catalog.topology(), epoch, partition.stage(), partition.zone())),
+                    epoch,
+                    (one, other) -> other.spanning(one.firstWindow(), Math.max(one.endWindow(), other.endWindow())));
+        return variants;
+    }
+
+    /** The query as a variant sees it, or null if no epoch needs that. */
+    public @Nullable Query queryOf(Partition variant) {
+        return variants(variant).get(variant);
+    }
+
+    /** A job has those of all its members. It goes on after they have ended, until the last one leaves it. */
+    private List<Query> epochsOf(long id) {
+        if (!(query(id) instanceof Query query)) return List.of();
+        if (!(catalog.findJob(id) instanceof SharedJob job)) return query.epochs();
+        var all = new ArrayList<Query>();
+        for (long memberId : job.served().isEmpty() ? job.members() : job.served())
+            if (query(memberId) instanceof Query member)
+                for (Query epoch : member.epochs())
+                    all.add(query.withSitesOf(List.of(epoch))
+                            .spanning(
+                                    epoch.firstWindow() == member.firstWindow()
+                                            ? query.firstWindow()
+                                            : Math.max(query.firstWindow(), epoch.firstWindow()),
+                                    epoch.endWindow() == member.endWindow() ? Query.OPEN : epoch.endWindow()));
+        all.sort(Comparator.comparingLong(Query::firstWindow));
+        return all.isEmpty() ? List.of(query) : all;
     }
 
     /** Whether a query has replicas. One that has ended keeps them until the consoles have all its windows. */
@@ -65,14 +118,14 @@ public final class Dataflow {
 
     /** Whether the catalog puts a replica of it on this node. */
     public boolean isHere(Partition partition) {
-        return replicas(partition.query(), partition.stage(), partition.zone()).stream()
+        return replicasBeside(partition).stream()
                 .anyMatch(replica ->
                         replica.partition().equals(partition) && replica.node().equals(self));
     }
 
     /** Whether consumers read this node's replica of it. */
     public boolean servesHere(Partition partition) {
-        for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
+        for (Replica replica : replicasBeside(partition))
             if (replica.serving()
                     && replica.partition().equals(partition)
                     && replica.node().equals(self)) return true;
@@ -80,7 +133,7 @@ public final class Dataflow {
     }
 
     public boolean isServed(Partition partition) {
-        for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
+        for (Replica replica : replicasBeside(partition))
             if (replica.serving() && replica.partition().equals(partition)) return true;
         return false;
     }
@@ -90,7 +143,7 @@ public final class Dataflow {
         return stage >= 0
                 && stage < query.plan().stages().size()
                 && isSiteStage(query, stage)
-                && Zones.of(catalog.topology(), query, stage).contains(partition.zone());
+                && Zones.of(catalog.topology(), query.widest(), stage).contains(partition.zone());
     }
 
     /** Names a version's files. A catalog restored from a backup may use an id again, but hardly with the same start. */
@@ -149,6 +202,16 @@ public final class Dataflow {
         return catalog.placement().ofZone(query, stage, zone);
     }
 
+    /** The replicas of a partition's zone, as they run its variant. */
+    public List<Replica> replicasBeside(Partition partition) {
+        List<Replica> placed = replicas(partition.query(), partition.stage(), partition.zone());
+        if (partition.variant() == 0) return placed;
+        return placed.stream()
+                .map(replica -> new Replica(
+                        replica.partition().inVariant(partition.variant()), replica.node(), replica.serving()))
+                .toList();
+    }
+
     /** The slices that together give a zone's frames to a stage. Empty while the zone has no serving replica. */
     public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
         if (zone.equals(Zones.RESULTS)) return List.of(resultsProducer(new Partition(query.id(), stage, zone, 0, 1)));
@@ -157,7 +220,7 @@ public final class Dataflow {
         return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
     }
 
-    /** What a console node reads. Null once the version has no replicas. */
+    /** What a console node reads in an epoch. Null once the version has no replicas. */
     public @Nullable Producer finalStage(Query query) {
         int last = query.finalStage();
         List<Producer> slices = placedProducers(query, last, "", finalStageReadsSites(query.plan()));
@@ -178,6 +241,7 @@ public final class Dataflow {
                 .map(Replica::node)
                 .filter(node -> !siteOf(node).name().equals(here))
                 .toList();
+        long variant = Zones.variant(catalog.topology(), reader, stage, zone);
         var producers = new ArrayList<Producer>();
         for (KeyRange range : catalog.placement().ranges(query.id(), stage, zone)) {
             var partition = new Partition(query.id(), stage, zone, range.slice(), range.slices());
@@ -194,7 +258,7 @@ public final class Dataflow {
                     .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
                     .toList();
             producers.add(new Producer(
-                    partition,
+                    partition.inVariant(variant),
                     senders,
                     senders.containsAll(consumersElsewhere) ? senders : nodes,
                     standIns,

@@ -17,31 +17,57 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a shared job's frames from nodes that have missed the end of one of its members.
+ * Keeps frames from nodes that have missed a change of a query's sites, or the end of a shared job's member.
  *
- * <p>A version ends safely because every stage stops at its limit, so that a node with an old catalog gets no input past
- * it. A job's stages go on for the other members. So a subscriber to a job's stream shows a fencing token, which is a
- * digest of the members' limits as it knows them. With another token than the sender's, it gets only the windows below
- * all those limits.
+ * <p>A version ends safely because every stage stops at its limit, so that a node with an old catalog gets no input past it. But stages go on
+ * from one epoch to the next, and a job's go on for its other members. So a subscriber shows a fencing token, which says what it knows of
+ * these, and gets only the windows before any that it may have wrong.
  */
 public final class FencedStreams implements FrameStreams {
-    /** Stands on both sides of a token, before the stream's name. A job whose members have no limits has no token. */
+    /** Stands on both sides of a token, before the stream's name. */
     private static final String MARK = "~";
+
+    /**
+     * @param changedIn the catalog's version at the newest change of sites
+     * @param limits a digest of the limits of a job's members, or 0 if they have none
+     */
+    private record Token(long changedIn, long limits) {
+        static final Token NONE = new Token(0, 0);
+
+        static Token of(StreamKey key) {
+            String[] words = key.name().substring(0, tokenLength(key)).split("[" + MARK + ".]", -1);
+            try {
+                return words.length == 4 ? new Token(Long.parseLong(words[1]), Long.parseLong(words[2])) : NONE;
+            } catch (NumberFormatException _) {
+                return NONE;
+            }
+        }
+
+        StreamKey before(StreamKey key) {
+            return equals(NONE) ? key : new StreamKey(MARK + changedIn + "." + limits + MARK + key.name());
+        }
+    }
 
     private final FrameStreams streams;
     private final LimitedOutlets limited = new LimitedOutlets();
     private final Set<Fenced> subscriptions = new LinkedHashSet<>();
-    private final Map<Long, String> tokens = new HashMap<>();
+    private final Map<Long, Token> tokens = new HashMap<>();
     private @Nullable Dataflow dataflow;
 
     public FencedStreams(FrameStreams streams) {
         this.streams = streams;
     }
 
-    /** Call with a new catalog, before any replica hears of it. */
+    static int tokenLength(StreamKey key) {
+        return key.name().startsWith(MARK) ? key.name().indexOf(MARK, 1) + 1 : 0;
+    }
+
+    /** Call with a new catalog: before any replica hears of it, but after whatever gives windows to consoles has. */
     public void follow(Dataflow changed) {
         dataflow = changed;
         tokens.clear();
+        for (Query query : changed.catalog().queries())
+            tokens.put(query.id(), new Token(query.timeline().version(), 0));
         for (SharedJob job : changed.catalog().sharedJobs()) tokens.put(job.id(), token(job, changed));
         for (Fenced subscription : List.copyOf(subscriptions)) subscription.renew();
         limited.release();
@@ -50,57 +76,66 @@ public final class FencedStreams implements FrameStreams {
     @Override
     public void serve(Publisher publisher) {
         streams.serve((key, outlet) -> {
-            int split = key.name().startsWith(MARK) ? key.name().indexOf(MARK, 1) + 1 : 0;
-            String token = key.name().substring(0, split);
-            var plain = new StreamKey(key.name().substring(split));
-            Partition partition = partitionOfJob(plain);
-            if (partition == null) return publisher.open(plain, outlet);
-            return limited.open(to -> publisher.open(plain, to), outlet, () -> limit(partition, token));
+            var plain = new StreamKey(key.name().substring(tokenLength(key)));
+            if (!(StreamName.parse(plain) instanceof StreamName name)) return publisher.open(plain, outlet);
+            Token shown = Token.of(key);
+            return limited.open(to -> publisher.open(plain, to), outlet, () -> limit(name.partition(), shown));
         });
     }
 
     @Override
     public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
-        Partition partition = partitionOfJob(key);
-        if (partition == null) return streams.subscribe(key, from, senders, sink);
-        var subscription = new Fenced(partition.query(), key, from, senders, sink);
+        if (!(StreamName.parse(key) instanceof StreamName name)) return streams.subscribe(key, from, senders, sink);
+        var subscription = new Fenced(name.partition().query(), key, from, senders, sink);
         subscriptions.add(subscription);
         return subscription;
     }
 
-    private @Nullable Partition partitionOfJob(StreamKey key) {
-        return StreamName.parse(key) instanceof StreamName name
-                        && tokens.containsKey(name.partition().query())
-                ? name.partition()
-                : null;
-    }
-
-    private long limit(Partition partition, String token) {
-        if (token.equals(tokens.get(partition.query()))) return Query.OPEN;
+    private long limit(Partition partition, Token shown) {
+        if (!(tokens.get(partition.query()) instanceof Token own)) return 0;
+        if (shown.equals(own)) return Query.OPEN;
         Dataflow flow = Objects.requireNonNull(dataflow);
-        if (!(flow.catalog().findJob(partition.query()) instanceof SharedJob job)) return 0;
-        return job.members().stream()
-                .mapToLong(id -> flow.query(id) instanceof Query member ? Horizons.limit(member, partition.stage()) : 0)
-                .min()
-                .orElse(0);
+        List<Long> ids = flow.catalog().findJob(partition.query()) instanceof SharedJob job
+                ? job.members()
+                : List.of(partition.query());
+        long limit = Query.OPEN;
+        for (long id : ids) {
+            Query version = flow.query(id);
+            if (version != null)
+                limit = Math.min(
+                        limit,
+                        Horizons.atStage(
+                                version, partition.stage(), version.timeline().knownBefore(shown.changedIn)));
+            if (shown.limits != own.limits)
+                limit = Math.min(limit, version == null ? 0 : Horizons.limit(version, partition.stage()));
+        }
+        return limit;
     }
 
-    private static String token(SharedJob job, Dataflow flow) {
+    private static Token token(SharedJob job, Dataflow flow) {
         List<Long> limits = job.members().stream()
                 .map(id -> flow.query(id) instanceof Query member ? Horizons.limit(member) : 0L)
                 .toList();
-        if (limits.stream().allMatch(limit -> limit == Query.OPEN)) return "";
-        return MARK
-                + Digest.of(new WireWriter().list(limits, WireWriter::varint).toBytes())
-                + MARK;
+        return new Token(
+                job.members().stream()
+                        .mapToLong(id -> flow.query(id) instanceof Query member
+                                ? member.timeline().version()
+                                : 0)
+                        .reduce(0, Math::max),
+                limits.stream().allMatch(limit -> limit == Query.OPEN)
+                        ? 0
+                        : Digest.of(new WireWriter()
+                                        .list(limits, WireWriter::varint)
+                                        .toBytes())
+                                .high());
     }
 
-    /** A subscription that is made again, from where it stands, whenever its job's token changes. */
+    /** A subscription that is made again, from where it stands, whenever its token changes. */
     private final class Fenced implements Subscription, Sink {
-        private final long job;
+        private final long query;
         private final StreamKey key;
         private final Sink sink;
-        private String token;
+        private Token token;
         private Subscription current;
         private List<NodeId> senders;
         private long next;
@@ -108,22 +143,22 @@ public final class FencedStreams implements FrameStreams {
         private long neededFrom;
         private boolean isProtected;
 
-        Fenced(long job, StreamKey key, long from, List<NodeId> senders, Sink sink) {
-            this.job = job;
+        Fenced(long query, StreamKey key, long from, List<NodeId> senders, Sink sink) {
+            this.query = query;
             this.key = key;
             this.senders = senders;
             this.sink = sink;
             next = from;
-            token = tokens.getOrDefault(job, "");
-            current = streams.subscribe(new StreamKey(token + key.name()), next, senders, this);
+            token = tokens.getOrDefault(query, Token.NONE);
+            current = streams.subscribe(token.before(key), next, senders, this);
         }
 
         void renew() {
-            String newer = tokens.getOrDefault(job, token);
+            Token newer = tokens.getOrDefault(query, token);
             if (newer.equals(token)) return;
             token = newer;
             current.close();
-            current = streams.subscribe(new StreamKey(token + key.name()), next, senders, this);
+            current = streams.subscribe(token.before(key), next, senders, this);
             current.neededFrom(neededFrom);
 
             current.protect(isProtected);
@@ -175,6 +210,11 @@ public final class FencedStreams implements FrameStreams {
         @Override
         public void guess(long window, byte[] frame) {
             sink.guess(window, frame);
+        }
+
+        @Override
+        public void assembling(long bytes) {
+            sink.assembling(bytes);
         }
 
         @Override

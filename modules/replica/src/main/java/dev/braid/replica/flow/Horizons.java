@@ -21,7 +21,10 @@ public final class Horizons {
      * has missed the news could still finish the window at the limit.
      */
     public static long limit(Query query, int stage) {
-        long limit = limit(query);
+        return atStage(query, stage, limit(query));
+    }
+
+    static long atStage(Query query, int stage, long limit) {
         return limit == Query.OPEN ? limit : limit - leastLag(query.plan(), stage);
     }
 

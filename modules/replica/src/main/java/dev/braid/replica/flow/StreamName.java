@@ -11,22 +11,23 @@ public record StreamName(Partition partition, int part, int parts) {
     }
 
     public StreamKey key() {
-        return new StreamKey(partition.query() + "/" + partition.stage() + "/" + partition.slice() + "/"
-                + partition.slices() + "/" + part + "/" + parts + "/" + partition.zone());
+        return new StreamKey(partition.query() + "/" + partition.stage() + "/" + partition.variant() + "/"
+                + partition.slice() + "/" + partition.slices() + "/" + part + "/" + parts + "/" + partition.zone());
     }
 
-    /** Null if no name has this key. */
+    /** Null if no name has this key. A fencing token before it makes no difference. */
     public static @Nullable StreamName parse(StreamKey key) {
-        String[] words = key.name().split("/", 7);
-        if (words.length < 7) return null;
+        String[] words = key.name().substring(FencedStreams.tokenLength(key)).split("/", 8);
+        if (words.length < 8) return null;
         try {
             var partition = new Partition(
                     Long.parseLong(words[0]),
                     Integer.parseInt(words[1]),
-                    words[6],
-                    Integer.parseInt(words[2]),
-                    Integer.parseInt(words[3]));
-            var name = new StreamName(partition, Integer.parseInt(words[4]), Integer.parseInt(words[5]));
+                    words[7],
+                    Integer.parseInt(words[3]),
+                    Integer.parseInt(words[4]),
+                    Long.parseLong(words[2]));
+            var name = new StreamName(partition, Integer.parseInt(words[5]), Integer.parseInt(words[6]));
             return name.part >= 0 && name.part < name.parts ? name : null;
         } catch (NumberFormatException e) {
             return null;

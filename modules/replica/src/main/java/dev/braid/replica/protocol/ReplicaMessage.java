@@ -78,7 +78,7 @@ public sealed interface ReplicaMessage {
         Partition partition = partition();
         var out = new WireWriter().u8(VERSION);
         out.varint(partition.query()).varint(partition.stage()).text(partition.zone());
-        out.varint(partition.slice()).varint(partition.slices());
+        out.varint(partition.slice()).varint(partition.slices()).varint(partition.variant());
         switch (this) {
             case Ask ask -> out.u8(0).varint(ask.window()).varint(ask.replyOn().ordinal());
             case Status status ->
@@ -107,7 +107,7 @@ public sealed interface ReplicaMessage {
         var in = new WireReader(bytes);
         int version = in.u8();
         if (version != VERSION) throw new MalformedException("unknown replica message format " + version);
-        var partition = new Partition(in.varint(), count(in), in.text(), count(in), count(in));
+        var partition = new Partition(in.varint(), count(in), in.text(), count(in), count(in), in.varint());
         int kind = in.u8();
         return switch (kind) {
             case 0 -> new Ask(partition, in.varint(), in.oneOf(Messenger.Channel.values()));

@@ -37,6 +37,9 @@ public final class RecoveryController {
     /** So short a backlog is not worth a whole history without a twin, and comes as live traffic if it must. */
     private static final int LIVE_LAG_WINDOWS = 2 * SLACK_WINDOWS;
 
+    /** A node that hears of an epoch later than this has been away, and others may have given its windows. */
+    private static final int HELD_UP_WINDOWS = 15;
+
     private static final long OVERDUE_MILLIS = 1200;
     private static final long SNAPSHOT_BAR_NANOS = 15_000_000_000L;
 
@@ -97,6 +100,13 @@ public final class RecoveryController {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         if (assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0)
             replayTo(first, isPreparing() ? Pace.PROBING : Pace.LIVE);
+    }
+
+    /** Consoles wait for an epoch that has begun in the past, and its twins are no further. */
+    public void startIfHeldUp() {
+        long behind = assignment.liveEdge() - assignment.query().firstWindow();
+        if (live == null && behind > 0 && behind <= HELD_UP_WINDOWS)
+            replayTo(Horizons.firstNeeded(assignment.query(), assignment.partition.stage()), Pace.URGENT_CATCH_UP);
     }
 
     /** Follows the catalog. */

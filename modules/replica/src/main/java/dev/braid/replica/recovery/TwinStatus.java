@@ -101,7 +101,7 @@ public record TwinStatus(
     private static List<Replica> nearest(Assignment assignment) {
         Partition own = assignment.partition;
         var nodes = new LinkedHashMap<Partition, Map<NodeId, Replica>>();
-        for (Replica replica : assignment.dataflow().replicas(own.query(), own.stage(), own.zone())) {
+        for (Replica replica : assignment.dataflow().replicasBeside(own)) {
             Partition other = replica.partition();
             if (other.equals(own)
                     ? !replica.node().equals(assignment.context.self())

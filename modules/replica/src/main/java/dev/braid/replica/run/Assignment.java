@@ -61,7 +61,7 @@ public final class Assignment {
         this.dataflow = dataflow;
         this.partition = partition;
         this.code = code;
-        query = Objects.requireNonNull(dataflow.query(partition.query()));
+        query = Objects.requireNonNull(dataflow.queryOf(partition));
         stage = query.plan().stages().get(partition.stage());
         tables = code.sharedTables().stream()
                 .filter(table -> table.stage() == partition.stage())
@@ -74,7 +74,7 @@ public final class Assignment {
 
     public void update(Dataflow changed) {
         dataflow = changed;
-        query = Objects.requireNonNull(changed.query(partition.query()));
+        query = Objects.requireNonNull(changed.queryOf(partition));
     }
 
     public Dataflow dataflow() {
@@ -143,7 +143,7 @@ public final class Assignment {
 
     /** Whether the catalog has it here, and consumers don't read it yet. A stand-in is not in the catalog. */
     public boolean joins() {
-        for (Replica replica : dataflow.replicas(partition.query(), partition.stage(), partition.zone()))
+        for (Replica replica : dataflow.replicasBeside(partition))
             if (replica.partition().equals(partition) && replica.node().equals(context.self()))
                 return !replica.serving();
         return false;

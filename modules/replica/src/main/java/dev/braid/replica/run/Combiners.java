@@ -37,7 +37,7 @@ public final class Combiners {
         if (!group.hasSeveral()
                 || !dataflow.isSitePartition(
                         code.query(), partition.in(group.trios().getFirst()))) return null;
-        if (!Zones.of(dataflow.catalog().topology(), code.query(), partition.stage())
+        if (!Zones.of(dataflow.catalog().topology(), code.query().widest(), partition.stage())
                 .containsAll(group.trios())) return null;
         var combiner = new Combiner(context, dataflow, partition, code, outlet, disputed, open::remove);
         open.add(combiner);

@@ -89,7 +89,7 @@ public final class StageReplica {
         loop = context.loop();
         producedMillis = loop.wallMillis();
         assignment = new Assignment(context, dataflow, partition, code, this::wanted, givenUp);
-        String directory = directory(assignment.query(), partition);
+        String directory = directory(code.query(), partition);
         var outcomes = new Outcomes();
         spool = new WindowStore(context.platform(), directory);
         producedBefore = spool.end();
@@ -108,7 +108,8 @@ public final class StageReplica {
     public static String directory(Query query, Partition partition) {
         String coding = query.plan().hasPassingFrames(partition.stage()) ? "-g1" : "";
         return DIRECTORY + "/" + Dataflow.fileName(query) + "-" + partition.stage() + "-" + partition.zone() + "-"
-                + partition.slice() + "of" + partition.slices() + coding;
+                + partition.slice() + "of" + partition.slices() + coding
+                + (partition.variant() == 0 ? "" : "-" + partition.variant());
     }
 
     public FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
@@ -123,6 +124,11 @@ public final class StageReplica {
         assignment.update(dataflow);
         recovery.connect();
         if (backfill.rebuild() instanceof StageRun rebuild) rebuild.connect();
+    }
+
+    /** For a new variant of a partition that this node already serves. */
+    public void beginEpoch() {
+        recovery.startIfHeldUp();
     }
 
     /** Makes it a replica that consumers have called, and that the catalog doesn't know of. */
@@ -160,7 +166,7 @@ public final class StageReplica {
                                 Messenger.Priority.CONTROL,
                                 status(from, ask.window()).encode());
             case ReplicaMessage.Status _ -> reviewIn(0);
-            case ReplicaMessage.Dispute dispute -> failed.accept(dispute.reason());
+
             case ReplicaMessage.StandIn call -> {
                 if (standIn != null) standIn.renew(call.silent());
             }
@@ -168,7 +174,7 @@ public final class StageReplica {
                 StageRun live = recovery.live();
                 if (live != null) donor.serve(from, ask, live);
             }
-            case ReplicaMessage.Piece _, ReplicaMessage.NoPiece _ -> {}
+            case ReplicaMessage.Piece _, ReplicaMessage.NoPiece _, ReplicaMessage.Dispute _ -> {}
         }
     }
 
@@ -305,8 +311,8 @@ public final class StageReplica {
 
     /** A twin that serves and answers, but that the callers may not read. */
     private @Nullable NodeId barredTwin(StandIn terms, TwinStatus twins) {
-        return assignment.dataflow().catalog().placement().ofPartition(assignment.partition).stream()
-                .filter(Replica::serving)
+        return assignment.dataflow().replicasBeside(assignment.partition).stream()
+                .filter(twin -> twin.serving() && twin.partition().equals(assignment.partition))
                 .map(Replica::node)
                 .filter(node -> twins.answering().contains(node) && !terms.isFor(node))
                 .findFirst()

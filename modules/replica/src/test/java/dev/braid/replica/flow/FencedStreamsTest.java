@@ -112,7 +112,8 @@ class FencedStreamsTest {
                         List.of(job),
                         List.of(),
                         false,
-                        0),
+                        0,
+                        List.of()),
                 NODE);
     }
 

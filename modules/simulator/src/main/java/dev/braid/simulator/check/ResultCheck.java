@@ -76,7 +76,7 @@ public final class ResultCheck {
         for (Query query : versions) {
             if (query.stoppedBecause() != null)
                 throw new Violation("query-stopped", query.name() + ": " + query.stoppedBecause());
-            check(query);
+            for (Query epoch : cluster.epochsOf(query)) check(epoch, promisedInputFrom(query, epoch.firstWindow()));
             checkTablesGoOn(query);
         }
         for (String name : deliveries.queries())
@@ -117,7 +117,7 @@ public final class ResultCheck {
     }
 
     /** Every text reads as far back as it looks, down to its query's beginning. A table has its own start, which is checked apart. */
-    private long promisedInputFrom(Query version) {
+    private long promisedInputFrom(Query version, long window) {
         if (!StageTable.all(version.plan()).isEmpty()) return tablesFrom(version);
         long beginning = version.inputFromWindow();
         long reached = version.firstWindow();
@@ -129,12 +129,12 @@ public final class ResultCheck {
                 reached = earlier.firstWindow();
                 beginning = Math.min(beginning, reached);
             }
-        return Math.max(beginning, version.firstWindow() - Horizons.lookBack(version.plan()));
+        return Math.max(beginning, window - Horizons.lookBack(version.plan()));
     }
 
-    private void check(Query query) {
+    private void check(Query query, long inputFrom) {
         SortedMap<Long, ResultWindow> delivered =
-                deliveries.of(query.name()).subMap(query.firstWindow(), Math.max(query.firstWindow(), query.reach()));
+                deliveries.of(query.name()).subMap(query.firstWindow(), query.endWindow());
 
         if (!query.plan().queriesRead().isEmpty()) {
             Schema measurements = Objects.requireNonNull(catalog.findStream(DrawnGeography.MEASUREMENTS))
@@ -142,7 +142,7 @@ public final class ResultCheck {
             new StackCheck(query, deliveries, byWindow, measurements).run(delivered.values());
             return;
         }
-        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
+        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), inputFrom);
         for (TableUse use : query.tables())
             reference.startTable(
                     use.stage(),

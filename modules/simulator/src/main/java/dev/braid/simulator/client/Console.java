@@ -24,6 +24,7 @@ public final class Console {
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
     public final String query;
+    public final Site site;
 
     private final long firstWindow;
 
@@ -31,7 +32,7 @@ public final class Console {
     private final long newestVersion;
 
     private final SimulatedCluster cluster;
-    private final Site site;
+
     private final Deliveries deliveries;
     private long next;
     private int turn;

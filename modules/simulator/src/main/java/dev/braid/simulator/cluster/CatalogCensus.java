@@ -21,6 +21,13 @@ public record CatalogCensus(Census census) {
                     && after.queries().stream()
                             .noneMatch(later -> later.isOpen() && later.name().equals(query.name())))
                 note("query dropped");
+        for (Query query : before.queries())
+            for (Query later : after.queries())
+                if (later.id() == query.id() && !later.leftOutSites().equals(query.leftOutSites()))
+                    note(
+                            later.leftOutSites().containsAll(query.leftOutSites())
+                                    ? "epoch leaves a site out"
+                                    : "epoch counts a site again");
         countReplicas(before, after);
         countMachines(before.topology(), after.topology());
         if (!Set.copyOf(before.members()).equals(Set.copyOf(after.members()))) note("catalog member replaced");

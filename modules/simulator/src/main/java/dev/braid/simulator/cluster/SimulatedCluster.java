@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,6 +76,7 @@ public final class SimulatedCluster {
     private final List<NodeId> shutOutAlone = new ArrayList<>();
     private final List<BriefCut> briefCuts = new ArrayList<>();
     private final Map<Long, List<?>> contents = new HashMap<>();
+    private final Map<Long, NavigableMap<Long, Query>> epochs = new HashMap<>();
     private final Map<Long, Query> firstSeen = new HashMap<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
@@ -156,9 +159,28 @@ public final class SimulatedCluster {
         if (newest != null && catalog.version() <= newest.version()) return;
         Catalog before = newest;
         newest = catalog;
-        for (Query query : catalog.queries()) firstSeen.putIfAbsent(query.id(), query);
+        for (Query query : catalog.queries()) {
+            firstSeen.putIfAbsent(query.id(), query);
+            NavigableMap<Long, Query> known = epochs.computeIfAbsent(query.id(), _ -> new TreeMap<>());
+            known.tailMap(query.timeline().computedFrom()).clear();
+            for (Query epoch : query.spanning(query.firstWindow(), Query.OPEN).epochs())
+                known.put(epoch.firstWindow(), epoch);
+        }
         topology = catalog.topology();
         if (before != null) listeners.forEach(listener -> listener.accept(before, catalog));
+    }
+
+    /** A version divided wherever its sites have changed, though the catalog may have folded that away. The last ends at its reach. */
+    public List<Query> epochsOf(Query version) {
+        NavigableMap<Long, Query> known = Objects.requireNonNull(epochs.get(version.id()));
+        return known.headMap(version.reach()).values().stream()
+                .map(epoch -> version.withSitesOf(List.of(epoch))
+                        .spanning(
+                                epoch.firstWindow(),
+                                Math.min(
+                                        version.reach(),
+                                        Objects.requireNonNullElse(known.higherKey(epoch.firstWindow()), Query.OPEN))))
+                .toList();
     }
 
     /** A version with the baselines that it began with, though it may have left the catalog. */

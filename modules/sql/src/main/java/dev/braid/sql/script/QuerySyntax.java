@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the options between a query's name and its {@code AS}. */
 final class QuerySyntax {
     /** It takes this long to tell a lost site from a late report. */
-    private static final long LEAST_SILENCE_MILLIS = 5000;
+    private static final long LEAST_SILENCE_MILLIS = 2000;
 
     private final SqlTokens in;
     private final Set<String> given = new HashSet<>();
@@ -50,7 +50,7 @@ final class QuerySyntax {
             case "tenant_column" -> tenantColumn = columnName(in);
             case "leave_out_after" -> {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
-                if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
+                if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '2 s'");
             }
             case "allowed_lateness" -> {
                 long millis = StreamSyntax.millis(in);

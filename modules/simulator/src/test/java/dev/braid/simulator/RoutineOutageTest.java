@@ -1,0 +1,219 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.LeftOutSpan;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries that leave silent sites out by themselves, with no new version. */
+class RoutineOutageTest extends OutageScenario {
+    /** The first two share a job, the third's final stage reads the sites, and the last has a table. */
+    static final String SQL = """
+            CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT);
+            CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
+            CREATE QUERY recent WITH (leave_out_after = '2 s') AS
+            SELECT region, COUNT(*) AS n FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '8' SECOND) GROUP BY region;
+            CREATE QUERY recent_slow WITH (leave_out_after = '2 s') AS
+            SELECT region, MAX(rtt_us) AS most FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '8' SECOND) WHERE rtt_us > 5000 GROUP BY region;
+            CREATE QUERY slowest WITH (leave_out_after = '2 s') AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 25000;
+            CREATE QUERY newest WITH (leave_out_after = '2 s') AS
+            WITH times AS (SELECT ts, target, rtt_us FROM measurements)
+            SELECT COUNT(*) AS targets, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target));
+            """;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageLeavesOneEntryAndNoOtherRegionNotices(boolean isCut) {
+        start(1, 10, SQL);
+        String site = bystanders().getFirst();
+        Catalog before = cluster.catalog();
+        Runnable heal = isCut ? cut(site) : switchOff(site);
+        assertThat(millisUntilLiveWithout(site)).isLessThan(5000);
+        long live = now();
+        run(10);
+        heal.run();
+        awaitAllSites(40);
+        run(15);
+
+        assertThat(deliveries.lateFrom(live)).isEmpty();
+        Catalog after = cluster.catalog();
+        assertThat(after.queries())
+                .map(Query::id)
+                .isEqualTo(before.queries().stream().map(Query::id).toList());
+        assertThat(after.replicas()).containsAll(inOtherRegions(before, site));
+        for (Query query : after.queries()) {
+            assertThat(query.timeline().changes()).hasSize(1);
+            assertThat(after.pastAbsencesOf(query)).singleElement().satisfies(span -> assertNames(query, span));
+        }
+        checkResults();
+    }
+
+    /** The first has consoles, so its nodes would be in doubt at the later cuts if they could have got past the first. */
+    @Test
+    void threeSitesGoOneAfterAnother() {
+        start(2, 10, SQL);
+        List<String> sites = List.of("s1", bystanders().getFirst(), bystanders().get(1));
+        var heals = new ArrayList<Runnable>();
+        for (int lost = 1; lost <= sites.size(); lost++) {
+            heals.add(lost == 2 ? switchOff(sites.get(1)) : cut(sites.get(lost - 1)));
+            assertThat(millisUntilLiveWithout(sites.subList(0, lost).toArray(String[]::new)))
+                    .isLessThan(8000);
+            run(2.3);
+        }
+        heals.forEach(Runnable::run);
+        awaitAllSites(60);
+        assertThat(cluster.catalog().queries()).hasSize(4);
+        checkResults();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "40, false", "120, false", "200, false"})
+    void consolesAgreeWheneverTheirOwnSiteIsCutOff(int millisAfterAWindow, boolean siteHears) {
+        start(3, 10, SQL);
+        world.runFor(Duration.ofMillis(1000 - world.millis() % 1000 + millisAfterAWindow));
+        Runnable heal = siteHears ? world.network().cutOneWay(at("s1"), at("s1").negate()) : cut("s1");
+        millisUntilLiveWithout("s1");
+        run(5);
+        heal.run();
+        awaitAllSites(60);
+        checkResults();
+    }
+
+    @Test
+    void aSiteThatFlapsIsTakenBackEverLater() {
+        start(4, 10, SQL);
+        String site = bystanders().getFirst();
+        var returns = new ArrayList<Long>();
+        for (int outage = 0; outage < 3; outage++) {
+            Runnable heal = cut(site);
+            millisUntilLiveWithout(site);
+            heal.run();
+            long healed = now();
+            awaitAllSites(90);
+            returns.add(now() - healed);
+        }
+        assertThat(returns.get(1)).isGreaterThan(returns.get(0) + 5);
+        assertThat(returns.get(2)).isGreaterThan(returns.get(1) + 5);
+        checkResults();
+    }
+
+    @Test
+    void aSiteThatIsLostAgainBeforeItCountsHoldsNothingUp() {
+        start(5, 10, SQL.replace("'8' SECOND", "'30' SECOND").replaceAll("(?s)CREATE QUERY slowest.*", ""));
+        String site = bystanders().getFirst();
+        Runnable heal = cut(site);
+        millisUntilLiveWithout(site);
+        long live = now();
+        heal.run();
+        await(
+                30,
+                () -> cluster.catalog().queries().stream()
+                        .allMatch(query -> query.leftOutSites().isEmpty()));
+        cut(site);
+        run(40);
+        assertThat(deliveries.lateFrom(live)).isEmpty();
+        assertThat(deliveries.of("recent").tailMap(live).values())
+                .allMatch(window -> window.leftOutSites().contains(site));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteWaitsForOneSourceButNotForMostOfThem(boolean isOutage) {
+        start(6, 10, SQL);
+        String site = bystanders().getFirst();
+        List<SimulatedSource> naive = Stream.generate(
+                        () -> addSource(cluster.topology.site(site), "measurements", SimulatedSource.Manner.NAIVE))
+                .limit(4)
+                .toList();
+        run(10);
+        long first = now();
+        naive.subList(0, isOutage ? 4 : 1).forEach(source -> source.fallSilent(Duration.ofSeconds(9)));
+        run(25);
+        assertThat(deliveries.lateFrom(first)).isNotEmpty();
+        assertThat(deliveries.of("recent").values().stream()
+                        .anyMatch(window -> window.leftOutSites().contains(site)))
+                .isEqualTo(isOutage);
+    }
+
+    /** Sites overlap in their outages, while placers die and a query is replaced. It may wait, but is never wrong, and recovers. */
+    @ParameterizedTest
+    @ValueSource(longs = {11, 12, 13})
+    void consolesAgreeThroughOverlappingOutages(long seed) {
+        storm(seed, 8);
+    }
+
+    void storm(long seed, int steps) {
+        start(seed, 10, SQL);
+        var random = world.forkRandom();
+        for (int step = 0; step < steps; step++) {
+            String site = "s" + random.nextInt(10);
+            Runnable undo = switch (random.nextInt(7)) {
+                case 0, 1 -> cut(site);
+                case 2 -> world.network().cutOneWay(at(site), at(site).negate());
+                case 3 -> switchOff(site);
+                case 4 -> kill(cluster.placers());
+                case 5 -> {
+                    send(site + "-1", "POST sites/" + site + "/suspend", "");
+                    yield () -> {};
+                }
+                default -> {
+                    send(site + "-1", "POST queries", """
+                            CREATE OR REPLACE QUERY recent WITH (leave_out_after = '2 s') AS SELECT region, COUNT(*) AS n%d
+                            FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '8' SECOND) GROUP BY region""".formatted(step));
+                    yield () -> {};
+                }
+            };
+            world.after(Duration.ofMillis(random.nextInt(2000, 15_000)), undo);
+            run(random.nextDouble(0.2, 9));
+        }
+        run(40);
+        assertThat(ask("s0-1", "POST sites/s0,s1,s2,s3,s4,s5,s6,s7,s8,s9/resume")
+                        .status())
+                .isEqualTo(200);
+        awaitAllSites(120);
+        checkResults();
+    }
+
+    private Runnable kill(List<NodeId> nodes) {
+        List<Machine> machines = nodes.stream().map(cluster::machine).toList();
+        machines.forEach(Machine::kill);
+        return () -> machines.forEach(Machine::start);
+    }
+
+    /** Sites with neither consoles nor the placer, one of each region. */
+    private List<String> bystanders() {
+        String placers = cluster.topology.node(cluster.placers().getFirst()).site();
+        return Stream.of("s8", "s9", "s7", "s5")
+                .filter(site -> !site.equals(placers))
+                .toList();
+    }
+
+    private static List<Replica> inOtherRegions(Catalog catalog, String site) {
+        String region = catalog.topology().site(site).region();
+        return catalog.replicas().stream()
+                .filter(replica ->
+                        !List.of("", region).contains(replica.partition().zone()))
+                .toList();
+    }
+
+    /** Exports and questions go by the catalog, so it must say what the windows did. */
+    private void assertNames(Query query, LeftOutSpan span) {
+        deliveries
+                .of(query.name())
+                .forEach((window, result) -> assertThat(result.leftOutSites().contains(span.site()))
+                        .isEqualTo(span.firstWindow() <= window && window < span.endWindow()));
+    }
+}
