@@ -5,26 +5,44 @@ import sys
 
 TRACE = '''package dev.braid.wire;
 
-public final class Trace {
-    private record Event(java.time.Instant at, String kind, Object what, long window, Object more) {}
+import java.time.Instant;
+import java.util.*;
+import java.util.concurrent.*;
 
-    private static final java.util.Queue<Event> EVENTS = new java.util.concurrent.ConcurrentLinkedQueue<>();
+public final class Trace {
+    private record Event(Instant at, String kind, Object what, long window, Object more) {}
+
+    private static final Queue<Event> EVENTS = new ConcurrentLinkedQueue<>();
+    private static final Map<List<Object>, Event> LAST = new ConcurrentHashMap<>();
+    private static final Set<List<Object>> TOLD = ConcurrentHashMap.newKeySet();
 
     static {
-        Thread.ofPlatform().daemon().start(Trace::print);
+        at("pid", "", 0, ProcessHandle.current().pid());
+        Thread.ofPlatform().daemon().name("trace").start(Trace::print);
     }
 
     public static void at(String kind, Object what, long window, Object more) {
-        EVENTS.add(new Event(java.time.Instant.now(), kind, what, window, more));
+        EVENTS.add(new Event(Instant.now(), kind, what, window, more));
     }
 
-    /** Prints late in the second, when no window is under way. */
+    /** For what happens many times a window: only the last, with their count. */
+    public static void last(String kind, Object what, long window) {
+        LAST.compute(List.of(kind, what, window),
+                (_, old) -> new Event(Instant.now(), kind, what, window, old == null ? 1 : (int) old.more + 1));
+    }
+
+    public static void once(String kind, Object what, Object more) {
+        if (TOLD.add(List.of(kind, what, more))) at(kind, what, 0, more);
+    }
+
+    /** Prints at the end of each second, when the fewest windows are under way. */
     private static void print() {
         while (true) {
-            java.util.concurrent.locks.LockSupport.parkNanos((1700 - System.currentTimeMillis() % 1000) * 1_000_000);
+            java.util.concurrent.locks.LockSupport.parkNanos((1000 - (System.currentTimeMillis() + 30) % 1000) * 1_000_000);
+            for (var key : LAST.keySet()) EVENTS.add(LAST.remove(key));
             var out = new StringBuilder();
             for (Event e; (e = EVENTS.poll()) != null; )
-                out.append("\\nTRACE|").append(e.at.getEpochSecond() * 1_000_000 + e.at.getNano() / 1000).append('|')
+                out.append("\\nTRACE|").append(e.at.toEpochMilli()).append('|')
                         .append(e.kind).append('|').append(e.what).append('|').append(e.window).append('|').append(e.more);
             System.out.println(out);
         }
@@ -41,28 +59,22 @@ def edit(file, old, new):
     open(path, 'w').write(text.replace(old, new, 1))
 
 
-def stamp(file, after, *words, when='true'):
-    edit(file, after, f'{after} if ({when}) dev.braid.wire.Trace.at({", ".join(words)});')
+def stamp(file, before, code):
+    edit(file, before, code.replace('Trace.', 'dev.braid.wire.Trace.') + ' ' + before)
 
 
 open('modules/wire/src/main/java/dev/braid/wire/Trace.java', 'w').write(TRACE)
-SITE = 'dev.braid.replica.flow.StreamName.whole(partition).key().name()'
-RUN = 'dev.braid.replica.flow.StreamName.whole(assignment.partition).key().name()'
-stamp('replica/site/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
-stamp('replica/site/SiteStage', 'List<KeyRange> ranges) {', '"work"', SITE, 'sealed.window()', '0')
-stamp('replica/run/StageRun', 'advanceOwed = false;', 'step.ending() != Computation.Ending.STAY_OPEN ? "finish" : "feed"', RUN, 'next', '0')
-stamp('replica/run/StageRun', 'windowBytes = 0;', '"cpu"', RUN, 'next - 1', 'assignment.worker.nanosPerWindow() / 1000000')
-stamp('replica/site/SiteStage', 'worker.endWindow();', '"cpu"', SITE, 'last', 'worker.nanosPerWindow() / 1000000')
-stamp('overlay/stream/Publication', 'entry.frame = frame;', '"offer"', 'key.name()', 'window', 'bytes.length')
-stamp('overlay/stream/Racer', 'void showed(long window, long now) {',
-      '"shown"', 'race.key.name()', 'window', 'sender.name()', when='window > shown')
-stamp('overlay/stream/Subscriptions', 'int offset = in.skip(layout.symbolBytes());',
-      '"first"', 'racer.race.key.name()', 'racer.begun = window', 'from.id().name()',
-      when='racer != null && window == racer.race.cursor && (racer.race.last = from.id().name()) != null && racer.begun < window')
-stamp('overlay/stream/RacingSubscription', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', 'last')
-stamp('overlay/congestion/BurstRate', 'opensAt = now + headStartNanos(now);',
-      '"burst"', '(detour ? "detour" : "direct")', 'window',
-      'Math.max(0, opensAt - now) / 1000000 + " " + spreadNanos / 1000000 + " " + lastDemandBytes')
-edit('overlay/stream/RacingSubscription', 'private final StreamKey key;', 'final StreamKey key; String last = "";')
-edit('overlay/stream/RacingSubscription', 'private long cursor;', 'long cursor;')
-edit('overlay/stream/Racer', 'final long id;', 'final long id; long begun;')
+stamp('replica/flow/SharedStreams', 'limited.release();',
+      'for (var q : changed.catalog().queriesAndJobs()) { Trace.once("query", q.name(), q.id());'
+      ' if (changed.catalog().jobServing(q.id()) instanceof SharedJob job) Trace.once("query", q.name(), job.id()); }')
+stamp('ingest/copy/Admission', 'Entry entry = store.add(own, content);',
+      'if (held == null && batch.lastWindow() >= ledger.sealedBefore()) Trace.last("batch", "", batch.lastWindow());')
+stamp('ingest/serve/SealedWindows', 'announcedBefore = ledger.sealedBefore();',
+      'for (long w = Math.max(announcedBefore, ledger.sealedBefore() - 99); announcedBefore > 0 && w < ledger.sealedBefore(); w++)'
+      ' Trace.at("seal", "", w, ledger.seal(w) instanceof Seal seal ? seal.missing().size() : 0);')
+stamp('node/shell/DataDirectory', 'return System.nanoTime() - start;', 'Trace.at("sync", "", 0, (System.nanoTime() - start) / 100_000);')
+stamp('overlay/stream/Publication', 'entry.frame = frame;', 'Trace.at("offer", key.name(), window, bytes.length);')
+stamp('overlay/stream/RacingSubscription', 'private long cursor;', 'private final java.util.Map<Long, String> lastSender = new java.util.HashMap<>();')
+stamp('overlay/stream/RacingSubscription', 'racer.showed(window,', 'if (window >= cursor) lastSender.put(window, racer.sender.name());')
+stamp('overlay/stream/RacingSubscription', 'advanceTo(cursor + 1);', 'Trace.at("deliver", key.name(), cursor, lastSender.remove(cursor));')
+stamp('gateway/EventStreams', '(late ? windowsLate : windowsOnTime).add(1);', 'Trace.last("write", query, held.window());')

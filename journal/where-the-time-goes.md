@@ -1,0 +1,145 @@
+# Where the time goes
+
+## The question
+
+On 390 one-core machines with 50 queries and 5 million prefixes, where does a window's time go, how far is that from the hardware's limit, and what saturates first on the way to 20 million rows a second?
+One machine can't say: the nodes need 50 cores and the load 30 more, all in the same tenth of each second. The earlier runs of this size had no stamps.
+
+## The run
+
+`scenarios/half-and-beyond.yaml` at a8312d63, once, with the stamps of [window-trace](../benchmarks/window-trace/README.md), whose README says how each figure is counted.
+It has 390 nodes at 120 sites, 19,200 probes that come and go, and 2,400 consoles. Another 68 machines with two cores played those. Packets had 1,500 bytes, and [five regions](../benchmarks/window-trace/round-trips.txt) were 80 to 300 ms apart, there and back.
+
+**That is 390 machines, and not the target's 1,000.** The target asks the same load of 390, and those are the harder case. A run of 1,000 costs over twice as much, and would have left nothing for a second one after the changes.
+
+The machines were virtual. Their processors took from 0.6 to 1.6 times the median's time for a fixed loop. Their packets pass a tunnel on the same core, which is nearly all of "other programs" below.
+Clocks agreed within 4 ms for nine in ten at the start, and had drifted by -17 to 31 ms at the end. So a single hop can be off by 20 ms.
+
+| Seconds | Million rows/s | What went on | `anomalies`: on time | p50, ms | p99 | Slowest query's p99 | Receipts: p50 | p99 | Cores | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 30 | 2.8 | The first splits | 100% | 687 | 864 | **7,763** | 39 | 121 | 35 | 161 |
+| 60 to 90 | 6.3 | | 100% | 748 | 1,108 | 1,848 | 43 | 144 | 49 | 265 |
+| 90 to 130 | 9.5 | More splits | 100% | 776 | 1,597 | **6,323** | 49 | 161 | 60 | 366 |
+| 130 to 160 | 9.5 | No fault | 100% | 734 | 1,014 | 1,350 | 48 | 156 | 57 | 393 |
+| 160 to 195 | 9.5 | Europe cut from North America for 20 s | 100% | 740 | 1,758 | 1,758 | 47 | 153 | 55 | 402 |
+| 200 to 235 | 9.5 | A node of the busiest site without power for 20 s | 100% | 700 | 1,033 | 1,136 | 47 | 163 | 51 | 340 |
+| 240 to 280 | 9.5 | A region replica's node paused for 30 s | 100% | 718 | 1,126 | 1,423 | 47 | 153 | 52 | 339 |
+| 280 to 315 | 11.9 | | **87%** | 832 | 2,765 | 3,023 | 48 | 208 | 61 | 386 |
+| 315 to 350 | 14.9 | | **14%** | 2,989 | 4,431 | **79,807** | 55 | 741 | 79 | 522 |
+| 350 to 385 | 19.8, of which 19.7 were saved | | **0%** | 12,607 | 21,551 | **91,007** | 67 | 1,262 | 96 | 364 |
+
+**So it holds 9.5 million rows a second through the faults, and breaks at 12.** The lab lagged by at most 266 ms, but for 422 ms on one machine at 14.9 million. The detours were not capped, and nor was the paused node's return.
+
+200 answers from inside the cut and the power loss equalled DuckDB's, and 422,367 exported batches were right. `lab check` fails the run:
+
+- The by-prefix job never came back. 115,640 windows that consoles were due had not come 40 s after the input's end.
+- Six load machines were still waiting for exports from Amsterdam and London when we stopped the nodes, 75 s after it. Those exports are unchecked.
+- At 19.8 million, one probe that had come back from a silence was late in three more windows, while it sent its backlog. Its receipts said so.
+
+## The first table
+
+At 9.5 million rows a second, from 130 to 160 s. Times are ms after the window's end.
+
+| | `anomalies` | `q1`, the heaviest job's |
+| --- | --- | --- |
+| The median window, at its slowest console | **835** | **1,036** |
+| The worst window | 1,090 | 1,616 |
+| The hardware's limit: 150 of distance, 5 for the busiest trio's last batches, and 0.7 for a sync | **156** | **156** |
+| The limit in the 21 of 30 windows that wait out a silent probe: 500 of `grace`, and the distance | 650 | 650 |
+
+That is 5.4 and 6.6 times the hardware's limit, and 1.3 and 1.6 times what the promise to probes allows. A batch's receipt took 48 ms, and the slowest 1% over 156. Its limit is two syncs and a round trip inside the site, about 4 ms.
+
+`anomalies`:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Last batch in | 390 | 36 | 64 | 182 | other programs 14%, loop 11% | 13% | 3% | 8% | probes 49% | more work 57%, waiting for probes 27%, slower machine 17% |
+| Seal | 390 | 49 | 94 | 551 | loop 17%, other programs 12% | 13% | 14% | 10% | mates 31% | fault: a silent probe 67%, waiting for others 27% |
+| Site stage | 263 | 79 | 175 | 662 | queries 53%, loop 14%, other programs 10% | 11% | 1% | 9% |  | waiting for others 73%, more work 27% |
+| Network to region | 22 | 240 | 584 | 599 | queries 19%, loop 11%, other programs 9% | 10% | 1% | 9% | slower senders 34%, pacing and queues 4% | waiting for others 90%, more work 10% |
+| Region stage | 22 | 300 | 623 | 654 | queries 65%, loop 8%, other programs 7%, JVM 3% | 6% | 1% | 7% |  | waiting for others 87%, more work 13% |
+| Network to final | 19 | 722 | 770 | 776 | loop 9%, other programs 9% | 9% | 2% | 7% | slower senders 43%, distance 18% | more work 47%, waiting for distance 27%, slower machine 17% |
+| Final stage | 19 | 726 | 776 | 794 | loop 22%, queries 16%, other programs 13% | 22% | 1% | 14% | other input 9% | waiting for others 97% |
+| Network to console nodes | 66 | 718 | 772 | 816 | loop 16%, other programs 11% | 16% | 2% | 8% | slower senders 34%, pacing and queues 9% | waiting for others 67%, more work 30% |
+| Written to consoles | 66 | 724 | 780 | 826 | other programs 25%, loop 23% | 39% | 1% | 9% |  | waiting for others 100% |
+| At consoles | 2,400 | 738 | 789 | 835 |  |  |  |  |  |  |
+
+`q1`, from its site stage on:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Site stage | 262 | 103 | 214 | 797 | queries 56%, loop 12%, other programs 9% | 10% | 1% | 8% |  | waiting for others 57%, more work 40% |
+| Network to region | 46 | 266 | 610 | 630 | queries 14%, loop 9%, other programs 7% | 7% | 1% | 6% | slower senders 49%, pacing and queues 5% | waiting for others 87% |
+| Region stage | 46 | 364 | 680 | 753 | queries 70%, loop 6%, other programs 6%, JVM 4% | 5% | 1% | 5% | other input 4% | waiting for others 70%, more work 23% |
+| Network to global | 11 | 808 | 894 | 902 | loop 10%, queries 10%, other programs 9% | 9% | 1% | 7% | slower senders 33%, distance 13%, pacing and queues 7% | waiting for others 37%, waiting for pacing and queues 27%, waiting for distance 20%, more work 13% |
+| Global stage | 11 | 858 | 938 | 961 | queries 72%, loop 7%, other programs 7% | 5% | 1% | 7% |  | waiting for others 83%, more work 10% |
+| Network to final | 19 | 959 | 1,020 | 1,030 | loop 9%, other programs 9%, queries 6% | 8% | 2% | 7% | distance 36%, slower senders 19%, pacing and queues 3% | more work 67%, waiting for others 13%, waiting for distance 13% |
+| Final stage | 19 | 962 | 1,025 | 1,036 | queries 32%, loop 24%, other programs 10%, JVM 4% | 13% | 1% | 13% |  | waiting for others 87%, more work 13% |
+| Network to console nodes | 60 | 960 | 1,012 | 1,050 | loop 13%, other programs 10%, queries 10% | 12% | 3% | 8% | slower senders 33%, pacing and queues 9% | waiting for others 73%, more work 13%, slower machine 13% |
+| Written to consoles | 60 | 961 | 1,014 | 1,050 | loop 40%, other programs 15%, queries 10%, JVM 4% | 15% | 6% | 9% |  | waiting for others 100% |
+| At consoles | 98 | 962 | 1,020 | 1,036 |  |  |  |  |  |  |
+
+| What the slowest console waited for, mean ms | `anomalies` | `q1` | `anomalies` at 14.9 million |
+| --- | --- | --- | --- |
+| The last batch | 74 | 76 | 1,055 |
+| A silent probe | 338 | 336 | 0 |
+| Any other seal | 19 | 13 | 603 |
+| Site stage | 62 | 98 | 1,128 |
+| Region stage | 88 | 138 | 56 |
+| Global and final stages | 2 | 88 | 18 |
+| Distance | 137 | 217 | 61 |
+| Frames, beyond the distance | 50 | 85 | 157 |
+| Writing to consoles | 36 | 4 | 35 |
+
+## What it says
+
+**It is the tail.** Nine in ten site stages of `anomalies` are done after 175 ms, and the last after 662. From then on every machine waits for one trio, which waits for one probe. No faster engine changes that part.
+Work that is done during that wait can hide the 150 to 320 ms of stages behind it.
+
+**What saturates first is a console site with one trio.** At 14.9 million, Chicago's three nodes were full while the median machine was 39% busy, and the slowest windows all began there.
+
+| % of a core | Queries | Loop | JVM | Disk | Kernel's network | Tunnel and other programs | Withheld | In all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| All nodes, at 9.5 million | 7 | 6 | 1 | 1 | 6 | 7 | 6 | 33 |
+| The five largest sites with no consoles, at 14.9 | 12 | 8 | 1 | 2 | 8 | 8 | 7 | 46 |
+| The five console sites with one trio, at 14.9 | 16 | 17 | 2 | 3 | 15 | 14 | 13 | 80 |
+| The same, as the first probes joined | 1 | 8 | 6 | 1 | 8 | 7 | 4 | 35 |
+| Amsterdam, at 19.8 | 25 | 18 | 5 | 3 | 14 | 13 | 18 | 96 |
+
+We had expected the site stages. They are a fifth of those nodes' time, and packets are half, if the withheld time is counted with them: it rises with the traffic. On these machines a packet costs more than the rows in it.
+Consoles and their results took 18 points of a core before any load, against a node with none. The placer also put final replicas on those full nodes, and at 19.8 million it began regional feeds there.
+
+**The heavy job was late for three more reasons.**
+
+- Its global slices ran in Asia, so the way from Europe to São Paulo took 230 ms, and from São Paulo back to it 300. Once most had moved to North America, the mean distance fell from 217 ms to 133.
+- Twice, a new slice's frames crossed an empty ocean at a sixth of their rate, for ten seconds. [See below](#a-slow-start-within-a-burst).
+- At 14.9 million, new slices asked for old windows. Site stages computed those at a low priority on nodes that were full, and never caught up.
+
+The region stage of `anomalies` also waited up to 1.4 s in a few windows. Some followed a burst of routing changes or the cut, so we take it to be the frames of those changes, but did not trace that.
+
+## A slow start within a burst
+
+After a split, Europe's frames of 1.1 MB reached Asia up to 6 s late. One twin sent its half at 170 kB/s, and a quarter faster with each second.
+That is the rule for a link that is known to be full. But a node also takes a link for full for a minute if any neighbour says so, and among 84 busy machines one will have mistaken a stall for a queue. We did not record which node said it.
+`FrameStreamsTest` has the same curve after one bad second at another node.
+
+A burst that is spread over 780 ms lasts several round trips, so it can learn from itself. Bytes that arrive with no queue now raise its limit. And if the spread was only hearsay, each wide burst that meets no queue cuts it to a quarter.
+
+| A new sender's worst frame of 570 kB, and another flow's, ms | Before | With the slow start alone | With both |
+| --- | --- | --- | --- |
+| 400 Mbit/s | 5,791, and quick from the 12th frame | 1,336, and from the 10th | 1,336, and from the 3rd |
+| 20 Mbit/s | 5,792 and 1,123 | | 1,364 and 465 |
+| 12 Mbit/s | 5,793 and 1,269 | | 1,874 and 750 |
+| 6 Mbit/s, which is too little | 6,757 and 1,542 | | 4,506 and 1,533 |
+
+Small frames were no later, but at 9 Mbit/s, where their worst rose from 124 to 143 ms.
+
+## Fewer statuses
+
+Each of a console node's 400 streams got a status at every tick of 250 ms, and each is a packet and its acknowledgement. Every second tick is enough for a node that stands still for half a second, which is what [the ticks were for](bugs/known-k9-status-gaps.md).
+That makes about three writes a second in place of four. Two would need gaps of 750 ms, and we kept the margin.
+
+## The lab's own limit
+
+A rehearsal on 63 nodes collapsed at 0.6 million rows a second, and it was the lab. A one-core machine played 550 probes, whose batches all leave in the same millisecond. It went from 40% busy to full within seconds, and fell 44 s behind.
+We take the cause to be heads-ups and hedges: once its own burst takes 100 ms, each probe sends three requests for one. With 200 probes a core it kept up, at twice the rows for each. The first compiler alone was steadier than both, so the large runs use that.
