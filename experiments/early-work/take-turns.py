@@ -19,8 +19,9 @@ edit('replica/site/Previewer', 'batches.addAll(preview.batches());',
      f'batches.addAll(preview.batches()); if ({TURN}(window) == 4 && !preview.batches().isEmpty() && batches.size() == preview.batches().size()) batches.removeLast();')
 edit('replica/output/Outlets', 'public void guess(Frame guess) {',
      f'public void guess(Frame guess) {{ {AT}("guessed", code.query().id() + "/" + stage, guess.window(), 0); if ({TURN}(guess.window()) < 3) return;')
-edit('replica/site/Fold', 'guessing.hit();', f'guessing.hit(); {AT}("hit", "site", window, 0);')
-edit('replica/site/Fold', 'if (guess != null) guessing.missed();', f'if (guess != null) {{ guessing.missed(); {AT}("miss", "site", window, 0); }}')
+edit('replica/site/Fold', 'stage.guessing.hit();', f'stage.guessing.hit(); {AT}("hit", "site", window, 0);')
+edit('replica/site/Fold', '} else stage.guessing.missed();', f'}} else {{ stage.guessing.missed(); {AT}("miss", "site", window, 0); }}')
+edit('replica/site/Fold', 'guesses.clear();', f'guesses.keySet().forEach(_ -> {AT}("miss", "site", window, 0)); guesses.clear();')
 edit('replica/run/StageRun', 'assignment.guessing.hit();', f'assignment.guessing.hit(); {AT}("hit", "later", next, 0);')
 edit('replica/run/StageRun', 'if (assumptions != null) assignment.guessing.missed();',
      f'if (assumptions != null) {{ assignment.guessing.missed(); {AT}("miss", "later", next, 0); }}')

@@ -17,8 +17,8 @@ final class Previewer {
     /** A cheaper stage gains less by folding than the further tasks cost. */
     private static final long HEAVY_NANOS = 3_000_000;
 
-    /** By then the later stages are done with the window before. */
-    private static final long FIRST_FOLD_MILLIS = -400;
+    /** Folding begins so long before the end, when even a window that was held has reached the consoles, or by twice its cost. */
+    private static final long LEAST_LEAD_MILLIS = 200;
 
     /** A site whose stages are all light begins once a source can be overdue, and folds only if the window is held. */
     private static final long FIRST_LOOK_MILLIS = 80, HELD_MILLIS = 400;
@@ -45,7 +45,8 @@ final class Previewer {
         if (window == log.sealedBefore()) return;
         window = log.sealedBefore();
         previewed.clear();
-        long firstMillis = isHeavy() ? FIRST_FOLD_MILLIS : FIRST_LOOK_MILLIS;
+        long nanos = heaviestNanos();
+        long firstMillis = nanos < HEAVY_NANOS ? FIRST_LOOK_MILLIS : -Math.max(LEAST_LEAD_MILLIS, 2 * nanos / 1_000_000);
         lookIn(Math.clamp(firstMillis - sinceEndMillis(), FOLD_GAP_MILLIS, 2 * Windows.LENGTH_MILLIS));
     }
 
@@ -76,24 +77,23 @@ final class Previewer {
             var begun = new LinkedHashMap<ScanGroup, Map<SiteStage, Fold.Terms>>();
             for (SiteStage stage : stages) {
                 if (!stage.stream.equals(stream) || !stage.mayBeginEarly(window)) continue;
-                if (!guesses && since < HELD_MILLIS && !isHeavy(stage)) continue;
+                if (!guesses && since < HELD_MILLIS && nanosOf(stage) < HEAVY_NANOS) continue;
                 Map<SiteStage, Fold.Terms> terms = begun.computeIfAbsent(groups.of(stage), _ -> new LinkedHashMap<>());
                 if (guesses) terms.put(stage, stage.termsWithout(preview.absent()));
             }
             begun.forEach((group, terms) -> group.advance(window, batches, terms));
         }
-        long gap = !isHeavy()
-                ? preview.dueInMillis()
-                : since < -OPEN_GAP_MILLIS ? OPEN_GAP_MILLIS : Math.min(FOLD_GAP_MILLIS, preview.dueInMillis());
+        long gap = preview.dueInMillis();
+        if (heaviestNanos() >= HEAVY_NANOS) gap = since < 0 ? OPEN_GAP_MILLIS : Math.min(FOLD_GAP_MILLIS, gap);
         lookIn(Math.max(gap, Math.clamp(since / 10, LEAST_GAP_MILLIS, 10 * Windows.LENGTH_MILLIS)));
     }
 
-    private boolean isHeavy() {
-        return stages.stream().anyMatch(this::isHeavy);
+    private long heaviestNanos() {
+        return stages.stream().mapToLong(this::nanosOf).max().orElse(0);
     }
 
-    private boolean isHeavy(SiteStage stage) {
-        return groups.of(stage).nanosPerWindow() >= HEAVY_NANOS;
+    private long nanosOf(SiteStage stage) {
+        return groups.of(stage).nanosPerWindow();
     }
 
     private long sinceEndMillis() {
