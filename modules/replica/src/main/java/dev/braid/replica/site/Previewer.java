@@ -46,7 +46,8 @@ final class Previewer {
         window = log.sealedBefore();
         previewed.clear();
         long nanos = heaviestNanos();
-        long firstMillis = nanos < HEAVY_NANOS ? FIRST_LOOK_MILLIS : -Math.max(LEAST_LEAD_MILLIS, 2 * nanos / 1_000_000);
+        long firstMillis =
+                nanos < HEAVY_NANOS ? FIRST_LOOK_MILLIS : -Math.max(LEAST_LEAD_MILLIS, 2 * nanos / 1_000_000);
         lookIn(Math.clamp(firstMillis - sinceEndMillis(), FOLD_GAP_MILLIS, 2 * Windows.LENGTH_MILLIS));
     }
 
