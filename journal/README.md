@@ -136,6 +136,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
 | [shards](shards.md) | Shards inside a trio, client loops and divided site stages; members that share a machine |
+| [early-work](early-work.md) | Folding, guessing and sending ahead, so that the seal only confirms |
 | [large-machines](large-machines.md) | Twelve machines of 8 cores: where a heavy window's time went, and why rows were late past the ceiling |
 | [growth](growth.md) | What a node pays as a simulated cluster grows to 1,000 |
 | [scale](scale.md) | What held on separate machines, and what did not |
