@@ -181,7 +181,7 @@ public final class FrameCost {
             for (int s = 0; s < job.nanos.length - 1; s++) {
                 Stage.Scope scope = job.plan.stages().get(s).scope();
                 List<Long> waits = job.waits.get(s).stream().sorted().toList();
-                if (jobs.size() <= 8 && (job.bytes[s] > 2000L * TIMED || job.nanos[s] > (long) ROWS * TIMED / 2))
+                if (job.bytes[s] > 50_000L * TIMED || job.nanos[s] > 3L * ROWS * TIMED)
                     System.out.printf("%-20s %d %-6s %6.1f ns a row, %5.1f ms after the last input, sends %,9d B%n", job.name, s, scope,
                             job.nanos[s] / (double) ROWS / TIMED, waits.isEmpty() ? 0 : waits.get(waits.size() / 2) / 1e6, job.bytes[s] / TIMED);
                 nanos += job.nanos[s];
