@@ -6,15 +6,23 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** Signs with a secret, and derives keys from one. */
 public final class Hmac {
-    private Hmac() {}
+    private final Mac mac;
 
-    public static byte[] sha256(byte[] key, byte[] message) {
+    /** Setting a key up costs more than a short message does. */
+    public Hmac(byte[] key) {
         try {
-            Mac mac = Mac.getInstance("HmacSHA256");
+            mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(key, "HmacSHA256"));
-            return mac.doFinal(message);
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException("every JDK has HMAC-SHA256", impossible);
         }
+    }
+
+    public static byte[] sha256(byte[] key, byte[] message) {
+        return new Hmac(key).of(message);
+    }
+
+    public synchronized byte[] of(byte[] message) {
+        return mac.doFinal(message);
     }
 }

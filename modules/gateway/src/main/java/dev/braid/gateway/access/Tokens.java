@@ -21,12 +21,12 @@ public final class Tokens {
     private static final List<String> PURPOSES = List.of("braid bearer token 1", "braid bearer token 2");
 
     private final List<byte[]> keys;
-    private final List<byte[]> proofKeys;
+    private final List<Hmac> proofKeys;
 
     /** The first secret signs, and any of them verifies. */
     public Tokens(List<byte[]> secrets) {
         proofKeys = secrets.stream()
-                .map(secret -> Hmac.sha256(secret, "braid proof 1".getBytes(StandardCharsets.US_ASCII)))
+                .map(secret -> new Hmac(Hmac.sha256(secret, "braid proof 1".getBytes(StandardCharsets.US_ASCII))))
                 .toList();
         keys = secrets.stream()
                 .flatMap(secret -> PURPOSES.stream()
@@ -90,8 +90,8 @@ public final class Tokens {
                 .anyMatch(key -> MessageDigest.isEqual(proofOf(claim, key).getBytes(StandardCharsets.UTF_8), shown));
     }
 
-    private static String proofOf(String claim, byte[] key) {
-        byte[] signature = Hmac.sha256(key, claim.getBytes(StandardCharsets.UTF_8));
+    private static String proofOf(String claim, Hmac key) {
+        byte[] signature = key.of(claim.getBytes(StandardCharsets.UTF_8));
         return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(signature, PROOF_BYTES));
     }
 

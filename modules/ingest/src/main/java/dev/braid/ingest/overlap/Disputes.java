@@ -115,7 +115,8 @@ public final class Disputes {
 
     /** False while a dispute that this member found on its disk, or in its merge, is open. Its claims may be wrong in those. */
     public boolean hasSettledItsMerge() {
-        return open.values().stream().noneMatch(dispute -> dispute.joined && dispute.refuted == null);
+        for (Dispute dispute : open.values()) if (dispute.joined && dispute.refuted == null) return false;
+        return true;
     }
 
     /** The standing of a batch that is stored here. It writes nothing. */
