@@ -38,7 +38,7 @@ final class BatchEndpoint {
 
     private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
         exchange.onNotFound(unknownNames);
-        marks.hear(headers.marks());
+        marks.hear(exchange.mark() instanceof String own ? own : headers.marks());
         if (exchange.request().isHeadsUp) headsUps.serve(exchange, pass, headers);
         else intake.serve(exchange, pass, headers);
     }

@@ -29,6 +29,9 @@ public final class Exchange {
     /** Counted from 0 on its connection. */
     final long number;
 
+    @Nullable
+    String mark;
+
     private final HttpConnection connection;
     private final Request request;
     private final long declaredBytes;
@@ -62,6 +65,11 @@ public final class Exchange {
 
     public Request request() {
         return request;
+    }
+
+    /** The {@code Braid-Mark} that it has in place of its {@link #request}'s, which it shares with others. */
+    public @Nullable String mark() {
+        return mark;
     }
 
     /** A random number that the requests of one connection share. */

@@ -109,6 +109,7 @@ final class HttpConversation implements Conversation {
         if (needsNodesLoop() && !connection.loop.isNodesOwn()) return false;
         waiting = null;
         var exchange = new Exchange(connection, request, begun++, reader.declaredBytes());
+        exchange.mark = reader.mark();
         exchanges.add(exchange);
         working.add(exchange);
         if (hasFailed(exchange)) return true;

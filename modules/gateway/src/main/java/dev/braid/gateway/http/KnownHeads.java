@@ -21,7 +21,7 @@ final class KnownHeads {
     KnownHead find(ByteBuf input) {
         int start = input.readerIndex();
         for (KnownHead head : heads) {
-            if (head.read(input) == KnownHead.NO_MATCH) continue;
+            if (head.read(input) == null) continue;
             input.readerIndex(start);
             return head;
         }

@@ -35,6 +35,7 @@ final class RequestReader {
 
     private boolean isInAHead;
     private long declaredBytes;
+    private @Nullable String mark;
 
     /** Of a recognised request's body. */
     private long remainingBytes;
@@ -56,19 +57,27 @@ final class RequestReader {
     @Nullable
     Request head(ByteBuf input) {
         unremembered = null;
+        mark = null;
         if (decoder != null) return decodeHead(decoder, input);
         KnownHead known = usual;
-        long length = known == null ? KnownHead.NO_MATCH : known.read(input);
-        if (length == KnownHead.NO_MATCH && (known = knownHeads.find(input)) != null) length = known.read(input);
-        if (known == null) return decodeNewHead(input);
+        KnownHead.Blanks blanks = known == null ? null : known.read(input);
+        if (blanks == null && (known = knownHeads.find(input)) != null) blanks = known.read(input);
+        if (known == null || blanks == null) return decodeNewHead(input);
         usual = known;
-        declaredBytes = remainingBytes = length;
+        declaredBytes = remainingBytes = blanks.length();
+        mark = blanks.mark();
         return known.request;
     }
 
     /** Of the last head's body. Negative if it comes in chunks. */
     long declaredBytes() {
         return declaredBytes;
+    }
+
+    /** See {@link Exchange#mark}. */
+    @Nullable
+    String mark() {
+        return mark;
     }
 
     /** Has the last head recognised from now on, on any connection. */
