@@ -89,6 +89,39 @@ class FrameStreamsTest {
         assertThat(heavy.worst(next + 2)).isLessThan(200);
     }
 
+    /** As when a slice has moved there. Its site has heard of a full cable, though only a machine may have stalled. */
+    @Test
+    void aNewSendersBurstsSoonFindOutThatTheCableHasRoom() {
+        var heavy = startHeavyStreamAfterOneBadSecond(400);
+        long first = traffic.window();
+        globe.run(20);
+        assertThat(heavy.worst(first)).isLessThan(1600);
+        assertThat(heavy.worst(first + 3)).isLessThan(200);
+    }
+
+    @Test
+    void andHarmNoOtherFramesIfItHasLittle() {
+        var heavy = startHeavyStreamAfterOneBadSecond(12);
+        long first = traffic.window();
+        globe.run(20);
+        assertThat(heavy.worst(first)).isLessThan(2000);
+        assertThat(traffic.readers.get(0).worst(first)).isLessThan(900);
+        assertThat(traffic.readers.get(1).worst(first)).isLessThan(90);
+    }
+
+    private Traffic.Reader startHeavyStreamAfterOneBadSecond(double megabits) {
+        traffic.stream(400_000, "ams-1", "nyc-1");
+        traffic.stream(300, "ams-2", "nyc-2");
+        traffic.stream(300, "nyc-1", "nyc-2");
+        globe.cap("nyc", "ams", 400, 250);
+        globe.run(15.9);
+        globe.cap("nyc", "ams", 6, 250);
+        globe.run(1);
+        globe.cap("nyc", "ams", megabits, 250);
+        globe.run(10);
+        return traffic.stream(570_000, "ams-2", "nyc-2");
+    }
+
     @Test
     void butSettleOnACableThatStaysNarrow() {
         var heavy = traffic.stream(2_000_000, "ams-1", "nyc-1");

@@ -23,12 +23,19 @@ final class BurstRate implements RateController {
     private static final long WIDE_BURST_BYTES = 256 << 10;
 
     private static final long WIDE_MEMORY_NANOS = 10 * Nanos.SECOND;
+    /** A link that has dropped this node's own packets gets no slow start for so long. */
+    private static final long DROP_MEMORY_NANOS = 10 * Nanos.SECOND;
+
     private static final long SETBACK_NANOS = 100 * Nanos.MILLI;
     private static final long NONE = Long.MAX_VALUE;
     private static final long LEAST_TARGET_NANOS = 20 * Nanos.MILLI;
+    private static final long CALM_NANOS = 2 * LEAST_TARGET_NANOS;
     private static final long SHORT_QUEUE_NANOS = 90 * Nanos.MILLI;
     private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
     private static final long DEMAND_STEP_BYTES = 16_000;
+    /** Over an ocean, this about doubles a rate in each round trip. */
+    private static final int SLOW_START_GAIN = 6;
+
     private static final double LEAST_BYTES_PER_SECOND = 2_000;
 
     private final Loop loop;
@@ -56,11 +63,14 @@ final class BurstRate implements RateController {
 
     private long retriedAt;
     private long wideAt;
+    private long droppedAt;
     private long newestQueueNanos;
     private long peakQueueNanos;
     private long lastDemandBytes;
     private long deliveredBytes;
     private long droppedBytes;
+    /** What this burst has delivered with no wait, since the last that had to wait long. */
+    private long unqueuedBytes;
 
     private int calmBursts;
     private boolean sawQueue;
@@ -69,6 +79,8 @@ final class BurstRate implements RateController {
 
     private boolean besideCatchUp;
     private boolean limitExpected;
+    /** Whether the spread comes from that expectation alone, and no burst has met a queue since. */
+    private boolean limitIsHearsay;
     /** Whether packets were last dropped with no long queue before. */
     private boolean shortQueue;
 
@@ -81,7 +93,7 @@ final class BurstRate implements RateController {
         phase = loop.random().nextDouble();
         spreadNanos = initialNanos;
         demand = new WindowedMax(Nanos.SECOND, now);
-        burstAt = opensAt = sentAt = retriedAt = wideAt = now - Nanos.AGES;
+        burstAt = opensAt = sentAt = retriedAt = wideAt = droppedAt = now - Nanos.AGES;
     }
 
     /** Catch-up needs all the time that it can get, so beside it bulk hardly waits for the small frames. */
@@ -158,7 +170,11 @@ final class BurstRate implements RateController {
                 && droppedBytes == 0
                 && peakQueueNanos < LEAST_TARGET_NANOS) spreadNanos /= 2;
 
+        limitIsHearsay &= droppedBytes == 0 && peakQueueNanos <= CALM_NANOS;
+        if (limitIsHearsay && unqueuedBytes >= WIDE_BURST_BYTES) spreadNanos /= 4;
+
         if (now - burstAt > OUTDATED_NANOS) {
+            limitIsHearsay = limitExpected;
             spreadNanos = congestion.present(now) || limitExpected ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
             sawQueue |= limitExpected;
         }
@@ -179,7 +195,7 @@ final class BurstRate implements RateController {
         sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
 
         neededNanos = tailNanos = peakNanos = lossNanos = -1;
-        deliveredBytes = droppedBytes = peakQueueNanos = 0;
+        deliveredBytes = droppedBytes = unqueuedBytes = peakQueueNanos = 0;
         burstAt = now;
     }
 
@@ -212,8 +228,10 @@ final class BurstRate implements RateController {
         return Math.max(usualBytes * perSecond, stretched);
     }
 
+    /** A burst that outlasts its round trip can learn from itself, as in TCP's slow start. See journal/where-the-time-goes.md. */
     private long demandBytes() {
-        return limited ? Math.min(demand.value(), lastDemandBytes * 5 / 4 + DEMAND_STEP_BYTES) : demand.value();
+        long step = DEMAND_STEP_BYTES + SLOW_START_GAIN * Math.max(0, unqueuedBytes - lastDemandBytes / 4);
+        return limited ? Math.min(demand.value(), lastDemandBytes * 5 / 4 + step) : demand.value();
     }
 
     @Override
@@ -226,6 +244,8 @@ final class BurstRate implements RateController {
     public void delivered(SentPacket packet, long queueNanos, long hiddenNanos, long now) {
 
         deliveredBytes += packet.bytes;
+        if (queueNanos <= LEAST_TARGET_NANOS && now - droppedAt > DROP_MEMORY_NANOS) unqueuedBytes += packet.bytes;
+        else if (queueNanos > CALM_NANOS) unqueuedBytes = 0;
         newestQueueNanos = queueNanos;
         peakQueueNanos = Math.max(peakQueueNanos, queueNanos);
 
@@ -248,6 +268,8 @@ final class BurstRate implements RateController {
     @Override
     public void dropped(SentPacket packet, long queueNanos, long now) {
         droppedBytes += packet.bytes;
+        unqueuedBytes = 0;
+        droppedAt = now;
         sawQueue |= queueNanos > 0;
         shortQueue = !congestion.lately(now) && queueNanos < SHORT_QUEUE_NANOS;
 
