@@ -40,11 +40,11 @@ public final class WindowReader implements AutoCloseable {
 
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(200);
 
-    /** Statuses in a row after which a node is left. It sends four a second, and a window too unless it is held up. */
-    private static final int LEAST_PATIENCE = 20;
+    /** Statuses in a row after which a node is left. It sends two a second, and a window too unless it is held up. */
+    private static final int LEAST_PATIENCE = 10;
 
-    /** With one address no connection stays, so the patience doubles up to this, lest a slow read never finish. */
-    private static final int MOST_PATIENCE = 320;
+    /** With one address no connection stays, so the patience grows up to this, lest a slow read never finish. */
+    private static final int MOST_PATIENCE = 160;
 
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
     public record Window(long window, boolean late, JsonNode rows, JsonNode event) {
@@ -189,7 +189,7 @@ public final class WindowReader implements AutoCloseable {
 
     private synchronized boolean givesUpAfter(int statuses) {
         if (statuses <= patience) return false;
-        if (nodes.count() == 1) patience = Math.min(2 * patience, MOST_PATIENCE);
+        if (nodes.count() == 1) patience = Math.min(4 * patience, MOST_PATIENCE);
         return true;
     }
 

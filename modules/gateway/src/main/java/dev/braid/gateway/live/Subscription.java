@@ -10,8 +10,8 @@ import java.util.Queue;
 
 /** One subscriber's place in a query's windows. It is only a cursor, so a slow subscriber costs no memory. */
 public final class Subscription {
-    /** With a tick every 250 ms, a node may stand still for half a second and keep every gap under a second. */
-    private static final long STATUS_AFTER_NANOS = 200_000_000;
+    /** Between one tick and two, so that a tick which comes late doesn't wait for another. */
+    private static final long STATUS_AFTER_NANOS = 375_000_000;
 
     /** A long replay lets the loop's other work in after so many windows. */
     private static final int WINDOWS_PER_TURN = 64;
@@ -26,6 +26,7 @@ public final class Subscription {
     private final Queue<ResultWindow> fetched = new ArrayDeque<>(2);
     private long next;
     private long statusAtNanos;
+    private int ticksSinceStatus;
     private boolean toldStale;
     private boolean toldAnything;
     private boolean reading;
@@ -53,6 +54,7 @@ public final class Subscription {
     }
 
     void tick() {
+        ticksSinceStatus++;
         if (!subscriber.ready()) fetched.clear();
         advance();
     }
@@ -118,14 +120,18 @@ public final class Subscription {
         advance();
     }
 
-    /** The first status waits a little for the first read, which may yet turn the request into a refusal. */
+    /**
+     * Each status is a packet, and every second tick is just often enough for a node that stands still for half a second. The
+     * first waits a little for the first read, which may yet turn the request into a refusal.
+     */
     private boolean statusIsDue() {
-        if (loop.nanos() - statusAtNanos >= STATUS_AFTER_NANOS) return true;
+        if (ticksSinceStatus >= 2 || loop.nanos() - statusAtNanos >= STATUS_AFTER_NANOS) return true;
         return toldAnything ? overdue() != toldStale : !reading && !isReplay();
     }
 
     private void sendStatusAndFlush() {
         toldAnything = true;
+        ticksSinceStatus = 0;
         toldStale = overdue();
         statusAtNanos = loop.nanos();
         subscriber.status(toldStale, toldStale && next >= feed.nextWindow() ? feed.waitingFor() : List.of());

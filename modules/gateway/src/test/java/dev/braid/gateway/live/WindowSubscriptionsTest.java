@@ -110,6 +110,14 @@ class WindowSubscriptionsTest {
     }
 
     @Test
+    void aSecondWithAWindowTakesThreeWritesAtMost() {
+        var bench = new Bench(1).subscribe(FIRST);
+        for (int i = 1; i <= 20; i++) bench.addAt(1000L * i + 530);
+        bench.world.runFor(ofSeconds(1));
+        assertThat(bench.told).hasSizeBetween(40, 3 * 22);
+    }
+
+    @Test
     @ExpectedToFail(because = "A process that stands still sends nothing", with = "equal to: 1000L")
     void soDoesOneThatStandsStillForLonger() {
         assertThat(longestSilenceMillis(0, 1500)).isLessThanOrEqualTo(1000);
