@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 
 /** Prints for people. */
 final class Screen {
+    private static final int MOST_ALIKE = 8;
+
     private Screen() {}
 
     static void print(String line) {
@@ -77,15 +79,32 @@ final class Screen {
     }
 
     static void queryProgress(JsonNode page) {
-        table(page.path("queries"), "QUERY,STATE,NOTE", query -> {
-            var notes = new ArrayList<String>();
-            if (query.has("catching_up")) notes.add(catchingUp(query.path("catching_up")));
-            else if (!query.path("stale_at").isEmpty())
-                notes.add(count(query.path("windows_behind").asLong(), "window") + " behind at "
-                        + join(query.path("stale_at")));
-            if (!query.path("left_out_sites").isEmpty()) notes.add("leaves out " + join(query.path("left_out_sites")));
-            return List.of(query.path("name").asText(), query.path("state").asText(), String.join("; ", notes));
-        });
+        if (!page.path("queries").isEmpty()) grid(progressRows(page.path("queries")));
+    }
+
+    /** Many queries that are held up alike share a row, so that the cause below them stays on the screen. */
+    static List<List<String>> progressRows(JsonNode queries) {
+        List<List<String>> all = queries.valueStream().map(Screen::progress).toList();
+        var rows = new ArrayList<>(List.of(List.of("QUERY", "STATE", "NOTE")));
+        for (List<String> row : all) {
+            List<List<String>> alike = all.stream()
+                    .filter(other -> other.subList(1, 3).equals(row.subList(1, 3)))
+                    .toList();
+            if (row.getLast().isEmpty() || alike.size() <= MOST_ALIKE) rows.add(row);
+            else if (row.equals(alike.getFirst()))
+                rows.add(List.of(row.getFirst() + " and " + (alike.size() - 1) + " more", row.get(1), row.getLast()));
+        }
+        return rows;
+    }
+
+    private static List<String> progress(JsonNode query) {
+        var notes = new ArrayList<String>();
+        if (query.has("catching_up")) notes.add(catchingUp(query.path("catching_up")));
+        else if (!query.path("stale_at").isEmpty())
+            notes.add(count(query.path("windows_behind").asLong(), "window") + " behind at "
+                    + join(query.path("stale_at")));
+        if (!query.path("left_out_sites").isEmpty()) notes.add("leaves out " + join(query.path("left_out_sites")));
+        return List.of(query.path("name").asText(), query.path("state").asText(), String.join("; ", notes));
     }
 
     private static String catchingUp(JsonNode progress) {

@@ -96,7 +96,7 @@ final class Diagnosis {
                 else lateSeals(trio);
             state.topology().nodes().forEach(node -> machine(node.id()));
             running.forEach(this::stages);
-            running.forEach(this::consoles);
+            consoles();
             running.forEach(this::unfinishedResumes);
             state.topology().sites().forEach(this::unopened);
             state.topology().sites().forEach(this::unfinishedReseating);
@@ -398,21 +398,29 @@ final class Diagnosis {
         });
     }
 
-    private void consoles(Query query) {
-        if (isExplained(query) || Lag.replaysHistory(view, state, query)) return;
-        List<String> late = state.topology().sites().stream()
-                .filter(site ->
-                        site.consoles() && Lag.resultsBehind(view, site, query).orElse(0) >= STALE_WINDOWS)
-                .map(Site::name)
-                .toList();
-        if (!late.isEmpty())
-            add(
-                    "consoles-behind",
-                    query.name() + " is stale at " + some(late) + ", though no site or stage is known to be behind",
-                    0,
-                    "The consoles there",
-                    "See `braid routes`, or read from another site",
-                    List.of(query.name()));
+    /** A busy console site is late with all its queries, which is one problem. */
+    private void consoles() {
+        var bySites = new LinkedHashMap<List<String>, List<String>>();
+        for (Query query : running) {
+            boolean readsALateOne = bySites.values().stream()
+                    .anyMatch(names -> graph.above(names).contains(query.name()));
+            if (readsALateOne || isExplained(query) || Lag.replaysHistory(view, state, query)) continue;
+            List<String> late = state.topology().sites().stream()
+                    .filter(site -> site.consoles()
+                            && Lag.resultsBehind(view, site, query).orElse(0) >= STALE_WINDOWS)
+                    .map(Site::name)
+                    .toList();
+            if (!late.isEmpty())
+                bySites.computeIfAbsent(late, _ -> new ArrayList<>()).add(query.name());
+        }
+        bySites.forEach((late, names) -> add(
+                "consoles-behind",
+                some(names) + (names.size() == 1 ? " is" : " are") + " stale at " + some(late)
+                        + ", though no site or stage is known to be behind",
+                0,
+                "The consoles there",
+                "See `braid routes`, or read from another site",
+                names));
     }
 
     private void nodeWarnings() {
