@@ -134,6 +134,9 @@ A burst that is spread over 780 ms lasts several round trips, so it can learn fr
 
 Small frames were no later, but at 9 Mbit/s, where their worst rose from 124 to 143 ms.
 
+That first version overshot on a link that stays full and has a short queue: `NarrowConsoleLinkTest` was offered 2.59 Mbit/s, where it allows 2.5. So a node whose own packets were dropped in the last 10 s gets no slow start.
+The table is from before that rule. Its rows for 400 and 12 Mbit/s are tests, and still pass.
+
 ## Fewer statuses
 
 Each of a console node's 400 streams got a status at every tick of 250 ms, and each is a packet and its acknowledgement. Every second tick is enough for a node that stands still for half a second, which is what [the ticks were for](bugs/known-k9-status-gaps.md).
@@ -143,3 +146,9 @@ That makes about three writes a second in place of four. Two would need gaps of 
 
 A rehearsal on 63 nodes collapsed at 0.6 million rows a second, and it was the lab. A one-core machine played 550 probes, whose batches all leave in the same millisecond. It went from 40% busy to full within seconds, and fell 44 s behind.
 We take the cause to be heads-ups and hedges: once its own burst takes 100 ms, each probe sends three requests for one. With 200 probes a core it kept up, at twice the rows for each. The first compiler alone was steadier than both, so the large runs use that.
+
+## The second question
+
+With one scan for all jobs, smaller frames, work before the seal, a declared peak and the two changes above, do the same 390 machines hold 20 million rows a second, also through a cut and a power loss?
+A rehearsal on 66 nodes, with the same load for each, held: the slowest query's p99 was 917 ms, and the busiest machine was 52% busy. But it had a quarter of the slices for each trio to feed, and no faults.
+So the scenario now declares its peak, and stays at 20 million for 105 s, where the first run stayed for 35.
