@@ -24,6 +24,11 @@ public final class Census {
         other.counts.forEach((name, times) -> counts.merge(name, times, Long::sum));
     }
 
+    /** @param name as in {@link #happened} */
+    public long count(String name) {
+        return counts.getOrDefault(name, 0L);
+    }
+
     public long total(String group) {
         return counts.entrySet().stream()
                 .filter(count -> count.getKey().startsWith(group + ": "))
