@@ -32,6 +32,8 @@ On six real nodes, all copies, one run each. No stage was split in these, which 
 | 0.6 | 68 | 147 | 62 | 45 | 75 | 397 | 155 | 50.5 |
 | Now, with the other work on sites and guesses | 68 | 61 | 46 | 23 | 72 | 270 | 129 | 42.5 |
 
+`scenarios/split.yaml`, which splits a stage and kills one of its nodes, also had every checked answer right.
+
 So the CPU's target is met, and **the bytes' is missed**. Queries that were not tuned to gain little.
 
 ## Bytes
@@ -50,7 +52,7 @@ A site has 177,000 groups, three quarters of them with one row. A key carries ab
 So no coding takes these three frames below 68%, and they are at 74%. Where regions have several sites, the first row is what crosses, and that is at 58%. The rest has to come from sending fewer frames:
 
 - One frame for three jobs would tie their priorities and failures together.
-- Both twins of a stage without history can stay at a region's only site, as they already do if that has shards ([the patch](../experiments/twins-at-home.patch)). By the frames' sizes that would take a further fifth off.
+- Both twins of a stage without history can stay at a region's only site, as they already do if that has shards ([the patch](../experiments/twins-at-home.patch)). By the frames' sizes that would take a further fifth off. It is not adopted: it moves every small region's twins, and its one run, on an overloaded machine, showed nothing.
 - The real nodes sent about 4 Mbit/s more than the frames' sizes account for. Guesses that miss are the suspect; that was not traced.
 
 **The forecast.** The extremes of a group of one or two rows *are* its rows. So its sum follows from them, and so does any aggregate of any function of that value, if the reader evaluates the function.
@@ -79,7 +81,7 @@ In ns a row for one copy, from one pair of runs each.
 
 | Change | Where | Gain |
 | --- | --- | --- |
-| Write key ranges as rows come, with no decoding and no table of rows | Dividing in two | 62 to 13 |
+| Write key ranges as rows come, with no decoding and no table of rows | Dividing in two | 62 to 13, with the new coding |
 | The new coding, with the same table | The heaviest region stage | 47 to 36 |
 | A frame that comes alone needs no table or sort | The same, with one site | 36 to 17 |
 | Fetch the winners from encoded frames, reading only the keys of most blocks | `worst_prefixes` | 13 to 6; with 12 sites a region, 22 to 10, and 4.5 ms later |
@@ -107,7 +109,7 @@ Keeping a history's sums side by side gave 34 and 38 ns against 39 and 37, and w
 
 ## The roofline, and what is next
 
-For the unsliced run, in ns a row. The floors are estimates, from 0.3 groups a row and loops of 0.1 to 1.5 ns a value.
+For the unsliced run, in ns a row. The present shares are read roughly from profiles. The floors are estimates, from 0.3 groups a row and loops of 0.1 to 1.5 ns a value.
 
 | Work | Now | Floor | What stands in the way |
 | --- | --- | --- | --- |
