@@ -18,6 +18,7 @@ import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Members divide a site stage differently, and must still stop it at the same window. {@link RandomPlanTest} compares their frames. */
@@ -81,6 +82,25 @@ class DividedStageTest {
         assertThat(gauge.take()).isEqualTo(alone);
         gauge.run(() -> runners.get(1).peek(shared, 0, List.of(KeyRange.ALL)));
         assertThat(gauge.take()).isEqualTo(Limits.Strain.NONE);
+    }
+
+    /** Each share has a scan, and no pause takes their room back for a protected query's other stages. */
+    @Test
+    void aScanGivesItsRoomUpAfterAnEmptyWindow() {
+        Rel counts = builder.aggregate(
+                scan, List.of(scan.ref(1)), List.of(AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT)));
+        builder.endStage(counts, 0, List.of());
+        CompiledQuery query = Engine.compile(builder.endPlan(builder.finish(builder.input(0, false, 0)), 0, List.of()));
+        OpenWindow shared = Engine.sharedScans(List.of(query.siteRunner(0, "europe", "ams")))
+                .get();
+        var held = new AtomicLong();
+        shared.meter(held::set);
+        shared.scan(0, List.of(batch(0, 3000)));
+        shared.clear();
+        assertThat(held.get()).isGreaterThan(3000 * 16);
+        shared.scan(1, List.of());
+        shared.clear();
+        assertThat(held.get()).isZero();
     }
 
     private void assertStrainedAlike(Rel output, int keysEach) {

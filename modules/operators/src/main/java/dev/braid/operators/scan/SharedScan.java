@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes each row once, computes each expression once, and adds the row to the tables from which many uses are read. */
 public final class SharedScan implements OpenWindow {
+    private static final long ALWAYS_KEPT_WEIGHT = 16 << 10;
+
     final Layout layout;
 
     private final WindowContext context;
@@ -51,7 +53,8 @@ public final class SharedScan implements OpenWindow {
 
     @Override
     public void scan(long window, List<Batch> batches) {
-        if (batches.isEmpty()) return;
+        // An empty window counts too, so that the tables of a stream that has fallen silent are given up.
+        if (batches.isEmpty() && work == null) return;
         context.window = window;
         context.batches = batches;
         changing().rows.finish();
@@ -84,7 +87,7 @@ public final class SharedScan implements OpenWindow {
         long weight = work.tables.stream().mapToLong(Table::weight).sum();
         work.peakWeight = Math.max(work.peakWeight, weight);
         // It keeps the last window's memory, unless a burst has passed.
-        if (work.peakWeight > 4 * weight + (1 << 20) || hasSeenLongTexts()) work = null;
+        if (work.peakWeight > 4 * weight + ALWAYS_KEPT_WEIGHT || hasSeenLongTexts()) work = null;
         else work.rows.advance();
         measure();
     }
