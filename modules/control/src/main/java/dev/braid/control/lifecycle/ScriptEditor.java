@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts planned statements into a draft: it defines what they declare, and creates, replaces or mends their queries. */
 public final class ScriptEditor {
-    private static final int MOST_QUERIES = 200;
+    private static final int MOST_QUERIES = 500;
 
     private final ClusterView view;
     private final ClusterState state;
