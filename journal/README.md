@@ -61,6 +61,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [sequences](sequences.md) | Sessions, `LAG` and `ASOF JOIN` with a bounded past; patterns and approximate percentiles |
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [frames](frames.md) | Coding groups by a forecast, dividing without decoding, and a merge that lost |
+| [one-scan](one-scan.md) | One scan of a window for all of a site's stages |
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
