@@ -48,7 +48,7 @@ final class SiteStage {
     /** A stage that nobody has asked for in so many windows leaves its scan group. */
     private static final int UNWANTED_WINDOWS = 8;
 
-    /** One that may have harmed its group stays out for a time that doubles, between these. */
+    /** One that may have harmed its group stays out for a time that doubles, between these, and starts over after a calm. */
     private static final long LEAST_APART_NANOS = 8_000_000_000L, MOST_APART_NANOS = 1_000_000_000_000L;
 
     final String stream;
@@ -222,6 +222,7 @@ final class SiteStage {
 
     /** Keeps it out of scan groups for a while. */
     void setApart() {
+        if (loop.nanos() - apartUntilNanos > MOST_APART_NANOS) apartNanos = 0;
         apartNanos = Math.clamp(2 * apartNanos, LEAST_APART_NANOS, MOST_APART_NANOS);
         apartUntilNanos = loop.nanos() + apartNanos;
     }
