@@ -76,7 +76,9 @@ public final class ReplicaHost implements Replicas {
     /** A member runs two site stages in three, and the later stages together cost about as much again. */
     private static final double QUERY_PER_SITE_STAGE = 1.5;
 
-    private static final int MOST_STAND_INS = 8;
+    /** A stand-in for a stage with history may have to replay that. The others are cheap. */
+    private static final int MOST_STAND_INS = 8, MOST_CHEAP_STAND_INS = 256;
+
     private static final double MOST_LOAD_TO_STAND_IN = 0.6;
 
     /** A trio's log as the queries with one allowed lateness read it. */
@@ -407,10 +409,18 @@ public final class ReplicaHost implements Replicas {
         if (query == null || dataflow == null || !dataflow.isServed(partition) || dataflow.queryOf(partition) == null)
             return;
         boolean hasRoom = codeOf(query).isProtected() || platform.loop().load() <= MOST_LOAD_TO_STAND_IN;
-        if (standIns.size() >= MOST_STAND_INS || !hasRoom) return;
+        long alike = standIns.stream()
+                .filter(other -> hasHistory(other) == hasHistory(partition))
+                .count();
+        if (alike >= (hasHistory(partition) ? MOST_STAND_INS : MOST_CHEAP_STAND_INS) || !hasRoom) return;
         standIns.add(partition);
         directories.add(StageReplica.directory(query, partition));
         start(dataflow, query, partition).standInFor(silent);
+    }
+
+    private boolean hasHistory(Partition partition) {
+        return usable(partition) instanceof Query query
+                && query.plan().stages().get(partition.stage()).historyWindows() != 0;
     }
 
     private void retire(Partition partition) {

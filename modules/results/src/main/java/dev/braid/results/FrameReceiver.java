@@ -6,6 +6,7 @@ import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.protocol.StandInCalls;
 import dev.braid.replica.resources.Worker;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -43,6 +44,7 @@ final class FrameReceiver implements FrameStreams.Sink {
 
     private final TreeMap<Long, byte[]> frames = new TreeMap<>();
     private final Runnable retry = this::pump;
+    private final StandInCalls standIns = new StandInCalls(this::tellSenders);
     private FrameStreams.Subscription subscription;
     private Producer producer;
     private Query version;
@@ -79,8 +81,8 @@ final class FrameReceiver implements FrameStreams.Sink {
     }
 
     private FrameStreams.Subscription subscribe(long from) {
-        FrameStreams.Subscription made =
-                context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
+        FrameStreams.Subscription made = context.streams.subscribe(
+                StreamName.whole(producer.partition()).key(), from, standIns.senders(producer), this);
         if (!live) made.neededFrom(Long.MAX_VALUE);
         return made;
     }
@@ -101,7 +103,7 @@ final class FrameReceiver implements FrameStreams.Sink {
             frames.clear();
             allowedBefore = next;
             subscription = subscribe(next);
-        } else if (!changed.senders().equals(former.senders())) subscription.senders(changed.senders());
+        } else if (!changed.senders().equals(former.senders())) tellSenders();
         allow();
     }
 
@@ -110,6 +112,15 @@ final class FrameReceiver implements FrameStreams.Sink {
     private boolean isInEpoch() {
         if (version != code.query() || next >= epoch.endWindow()) follow();
         return version == code.query() && next < epoch.endWindow();
+    }
+
+    /** Has other nodes stand in for the nearest final replicas while those are silent. */
+    void reviewStandIns(boolean late) {
+        standIns.review(context.poller, producer, next, late && !frames.containsKey(next));
+    }
+
+    private void tellSenders() {
+        subscription.senders(standIns.senders(producer));
     }
 
     void lookAhead(int windows) {

@@ -205,6 +205,7 @@ final class VersionResults implements FrameReceiver.Listener {
     boolean chase() {
         results.store.flush();
         if (complete()) closeReceiver();
+        if (receiver != null) receiver.reviewStandIns(overdue());
         if (!overdue()) return false;
         // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
         if (syncedAt != next) results.store.sync(() -> {});

@@ -44,13 +44,25 @@ class DeadlinesTest extends RegionsScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "Some choices leave no final replica that runs and may read all its input",
-            with = "late windows")
     void norDoesOneFrozenNodeAtEverySite() {
+        long first = freezeOneNodeAtEverySite(27);
+        assertThat(consoles).noneMatch(Console::isLagging);
+        assertThat(deliveries.lateFrom(first))
+                .as("late windows of queries with no table")
+                .noneMatch(late -> !late.contains("query=busiest"));
+    }
+
+    @Test
+    @ExpectedToFail(because = "No stand-in passes on the frames of a stage with a table", with = "late windows")
+    void notEvenOfAQueryWithATable() {
+        assertOnTimeFrom(freezeOneNodeAtEverySite(9));
+    }
+
+    /** Returns the first window. There are 27 choices in all. */
+    private long freezeOneNodeAtEverySite(int choices) {
         startWatched(regions(3, 3, 3));
         long first = Windows.of(world.millis());
-        for (int choice = 0; choice < 27; choice++) {
+        for (int choice = 0; choice < choices; choice++) {
             List<Machine> frozen = List.of(
                     world.machine("s0-" + (1 + choice % 3)),
                     world.machine("s1-" + (1 + choice / 3 % 3)),
@@ -60,7 +72,7 @@ class DeadlinesTest extends RegionsScenario {
             frozen.forEach(Machine::resume);
             run(9370);
         }
-        assertOnTimeFrom(first);
+        return first;
     }
 
     @Test

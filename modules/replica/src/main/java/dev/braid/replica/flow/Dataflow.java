@@ -234,13 +234,6 @@ public final class Dataflow {
         List<Replica> serving = replicas(query.id(), stage, zone).stream()
                 .filter(Replica::serving)
                 .toList();
-        // A final replica at another site may read what this one may not, and serves in its place unless it has gone
-        // with the senders.
-        List<NodeId> consumersElsewhere = replicas(reader.id(), reader.finalStage(), "").stream()
-                .filter(Replica::serving)
-                .map(Replica::node)
-                .filter(node -> !siteOf(node).name().equals(here))
-                .toList();
         long variant = Zones.variant(catalog.topology(), reader, stage, zone);
         var producers = new ArrayList<Producer>();
         for (KeyRange range : catalog.placement().ranges(query.id(), stage, zone)) {
@@ -260,7 +253,7 @@ public final class Dataflow {
             producers.add(new Producer(
                     partition.inVariant(variant),
                     senders,
-                    senders.containsAll(consumersElsewhere) ? senders : nodes,
+                    nodes.stream().filter(node -> !senders.contains(node)).toList(),
                     standIns,
                     sites,
                     false));
@@ -268,11 +261,12 @@ public final class Dataflow {
         return producers;
     }
 
-    /** All consumers call the same. Unbounded history takes too long. */
+    /** All consumers call the same. Unbounded history takes too long. A final stage gets only console nodes, which every handover awaits. */
     private List<NodeId> standIns(Query query, int stage, List<NodeId> senders, List<NodeId> replicas) {
         if (query.plan().stages().get(stage).historyWindows() == Stage.UNBOUNDED) return List.of();
         return senders.stream()
                 .flatMap(sender -> neighbourOf(sender, replicas).stream())
+                .filter(node -> stage < query.finalStage() || siteOf(node).consoles())
                 .distinct()
                 .toList();
     }
@@ -316,7 +310,7 @@ public final class Dataflow {
     public Producer trioProducer(Partition partition) {
         List<NodeId> members = membersInTurn(catalog.topology(), partition);
         String site = catalog.topology().trio(partition.zone()).site();
-        return new Producer(partition.with(KeyRange.ALL), members, members, List.of(), List.of(site), true);
+        return new Producer(partition.with(KeyRange.ALL), members, List.of(), List.of(), List.of(site), true);
     }
 
     /**
@@ -347,7 +341,7 @@ public final class Dataflow {
         return new Producer(
                 partition,
                 nodes,
-                nodes,
+                List.of(),
                 List.of(),
                 List.of(siteOf(nodes.getFirst()).name()),
                 false);

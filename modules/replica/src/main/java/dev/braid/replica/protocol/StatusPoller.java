@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Producer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,10 +97,11 @@ public final class StatusPoller {
         return first;
     }
 
-    /** How long some replica of a producer still has to answer: 0 once none has, and for ever if one has answered. */
+    /** How long one of a producer's best senders still has to answer: 0 once none has, and for ever if one has answered. */
     public long nanosUntilSilent(Producer producer, long window) {
+        for (NodeId node : producer.barred()) ask(node, producer.partition(), window);
         long nanos = 0;
-        for (NodeId node : producer.replicas()) {
+        for (NodeId node : Producer.racing(producer.senders())) {
             ask(node, producer.partition(), window);
             nanos = Math.max(nanos, nanosUntilSilent(node, producer.partition()));
         }
@@ -125,8 +127,14 @@ public final class StatusPoller {
         return reached;
     }
 
-    public void callStandIn(NodeId node, Producer producer) {
-        byte[] call = new ReplicaMessage.StandIn(producer.partition(), producer.replicas()).encode();
+    /** It is told which replicas are silent. If another is not, it only has to pass that one's frames on. */
+    void callStandIn(NodeId node, Producer producer, long window) {
+        var silent = new ArrayList<>(Producer.racing(producer.senders()));
+        for (NodeId twin : producer.barred()) {
+            ask(twin, producer.partition(), window);
+            if (nanosUntilSilent(twin, producer.partition()) == 0) silent.add(twin);
+        }
+        byte[] call = new ReplicaMessage.StandIn(producer.partition(), silent).encode();
         messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
     }
 
@@ -135,8 +143,7 @@ public final class StatusPoller {
         if (producer.ingests()) return producer.sites();
         ReplicaMessage.Status best = null;
         boolean pending = false;
-        for (NodeId node :
-                producer.senders().subList(0, Math.min(2, producer.senders().size()))) {
+        for (NodeId node : Producer.racing(producer.senders())) {
             ReplicaMessage.Status status = ask(node, producer.partition(), window);
             pending |= pending(node, producer.partition());
             if (status != null && (best == null || nearerDone(status, best))) best = status;

@@ -67,7 +67,7 @@ final class GroupInput {
     Producer sourceOf(ZoneInput input, Producer own, KeyRange range) {
         Partition all = own.partition().in(group.zone()).with(range);
         return isHost(input)
-                ? new Producer(all, own.senders(), own.replicas(), List.of(), own.sites(), false)
+                ? new Producer(all, own.senders(), List.of(), List.of(), own.sites(), false)
                 : new Producer(all, List.of(), List.of(), List.of(), List.of(), true);
     }
 

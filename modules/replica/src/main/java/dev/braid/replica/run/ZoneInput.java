@@ -8,6 +8,7 @@ import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Heap;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.protocol.StandInCalls;
 import dev.braid.replica.protocol.StatusPoller;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -278,7 +279,7 @@ final class ZoneInput {
         final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
         FrameStreams.Subscription subscription;
         Producer producer;
-        List<NodeId> standIns = List.of();
+        final StandInCalls standIns = new StandInCalls(this::tellSenders);
 
         /** At the frame after those. The overlay counts its bytes. */
         byte @Nullable [] guess;
@@ -309,7 +310,7 @@ final class ZoneInput {
             guess = null;
             subscription.close();
             subscribe();
-            if (!standIns.isEmpty()) tellSenders();
+            if (standIns.isCalling()) tellSenders();
         }
 
         private void subscribe() {
@@ -334,26 +335,12 @@ final class ZoneInput {
             if (moved) tellSenders();
         }
 
-        /** Stand-ins stay until a replica is back at the window that is needed, whatever the catalog does meanwhile. */
         long reviewStandIns(StatusPoller poller, boolean late) {
-            if (standIns.isEmpty() && (!late || producer.standIns().isEmpty())) return Long.MAX_VALUE;
-            long needed = window + frames.size() - edge.lagWindows();
-            List<NodeId> before = standIns;
-            if (before.isEmpty()) {
-                long nanos = poller.nanosUntilSilent(producer, needed);
-                if (nanos > 0) return nanos;
-                standIns = producer.standIns();
-            } else if (poller.anyHasReached(producer, needed)) standIns = List.of();
-            for (NodeId node : standIns) poller.callStandIn(node, producer);
-            if (!standIns.equals(before)) tellSenders();
-            return Long.MAX_VALUE;
+            return standIns.review(poller, producer, window + frames.size() - edge.lagWindows(), late);
         }
 
-        /** Only one stand-in goes first. With two racing, a restarted replica would get no want to tell it where to start. */
         private void tellSenders() {
-            var senders = new ArrayList<>(standIns);
-            senders.addAll(Math.min(1, senders.size()), source().senders());
-            subscription.senders(senders);
+            subscription.senders(standIns.senders(source()));
         }
 
         @Override

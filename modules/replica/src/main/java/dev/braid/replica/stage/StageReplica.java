@@ -33,6 +33,7 @@ import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -284,10 +285,7 @@ public final class StageReplica {
                 recovery.drop();
                 return;
             }
-            if (recovery.live() == null && barredTwin(standIn, twins) instanceof NodeId twin) {
-                backfill.relay(twin);
-                return;
-            }
+            if (recovery.live() == null && leavesToBarredTwin(standIn, twins)) return;
             twins = twins.withoutTheSilent();
         }
         if (!hasLostState() || !twins.allAnswered() || twins.next() > 0 || assignment.joins()) hopeNanos = loop.nanos();
@@ -309,14 +307,18 @@ public final class StageReplica {
         level = live != null && (proven || live.stalled()) && twins.settled() && twins.servingNext() <= live.next();
     }
 
-    /** A twin that serves and answers, but that the callers may not read. */
-    private @Nullable NodeId barredTwin(StandIn terms, TwinStatus twins) {
-        return assignment.dataflow().replicasBeside(assignment.partition).stream()
-                .filter(twin -> twin.serving() && twin.partition().equals(assignment.partition))
+    /** If the callers know of a twin that lives, but may not read it, its frames are passed on. That spares a replay. */
+    private boolean leavesToBarredTwin(StandIn terms, TwinStatus twins) {
+        List<NodeId> living = assignment.dataflow().replicasBeside(assignment.partition).stream()
+                .filter(twin ->
+                        twin.serving() && twin.partition().equals(assignment.partition) && !terms.isFor(twin.node()))
                 .map(Replica::node)
-                .filter(node -> twins.answering().contains(node) && !terms.isFor(node))
-                .findFirst()
-                .orElse(null);
+                .toList();
+        Optional<NodeId> answering =
+                living.stream().filter(twins.answering()::contains).findFirst();
+        answering.ifPresent(backfill::relay);
+        return answering.isPresent()
+                || (!living.isEmpty() && !twins.settled() && assignment.stage.historyWindows() > 0);
     }
 
     private long nanosToDeadline(long window) {

@@ -16,7 +16,7 @@ class StatusPollerTest {
     private static final NodeId REPLICA = new NodeId("far-1");
     private static final Partition PARTITION = new Partition(1, 1, "far", 0, 1);
     private static final Producer PRODUCER =
-            new Producer(PARTITION, List.of(REPLICA), List.of(REPLICA), List.of(), List.of("far"), false);
+            new Producer(PARTITION, List.of(REPLICA), List.of(), List.of(), List.of("far"), false);
 
     private final World world = new World(1);
     private StatusPoller poller;
