@@ -157,7 +157,7 @@ class LargeNodesTest {
     }
 
     private PlacementInput facts() {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), cores);
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of(), cores);
     }
 
     /** The direct queries stand for the final stages of those that share a job. */

@@ -67,6 +67,7 @@ class PlacementTest {
                 Map.of(europe, work(0.5), its, work(0.3)),
                 loads,
                 Map.of(),
+                Map.of(),
                 Map.of());
         Move unhindered = new MovePlanner(survey, 0).reslice(lighter, its, 2, "hot", true);
         var rebalancer = new MovePlanner(survey, 0);
@@ -84,7 +85,7 @@ class PlacementTest {
         loads.put(new NodeId("europe2-3"), 0.1);
         var europe = new Partition(1, 1, "europe", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.2)), loads, Map.of(), Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.2)), loads, Map.of(), Map.of(), Map.of());
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 8, "hot", true);
         assertThat(split.partition().slices()).isEqualTo(2);
@@ -104,6 +105,7 @@ class PlacementTest {
                 Map.of(europe, new Demand(0, 0.23, 0, 0)),
                 loads,
                 Map.of(),
+                Map.of(),
                 Map.of());
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 2, "full", false);
@@ -122,6 +124,7 @@ class PlacementTest {
                 Map.of(europe, new Demand(0, 0.2, 0, 0)),
                 Map.of(),
                 Map.of(),
+                Map.of(),
                 Map.of());
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 4, "full", false);
@@ -138,7 +141,7 @@ class PlacementTest {
         state.topology().nodes().forEach(node -> loads.put(node.id(), 0.7));
         state.replicasOf(europe).forEach(replica -> loads.put(replica.node(), 1.0));
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.5)), loads, Map.of(), Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.5)), loads, Map.of(), Map.of(), Map.of());
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 4, "overloaded", false);
         assertThat(split.joiners()).hasSize(8);
@@ -197,8 +200,24 @@ class PlacementTest {
         var europe = new Partition(1, 1, "europe", 0, 1);
         var loads = Map.of(state.replicasOf(europe).getFirst().node(), 0.65);
         var demands = Map.of(europe, new Demand(0.1, 0, megabytes, 0));
-        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of());
+        var survey =
+                new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of(), Map.of());
         assertThat(new MovePlanner(survey, 0).improvements()).hasSize(moves ? 1 : 0);
+    }
+
+    @Test
+    void noMoveForAGainGoesToAHeapThatIsTooSmall() {
+        ClusterState state = first(Maps.topology(15, 3, 6), "stream:pings regional:q");
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        List<NodeId> twins =
+                state.replicasOf(europe).stream().map(Replica::node).toList();
+        var heaps = new HashMap<NodeId, Long>();
+        state.topology().nodes().forEach(node -> heaps.put(node.id(), twins.contains(node.id()) ? 1L << 30 : 1 << 20));
+        var demands = Map.of(europe, new Demand(0.1, 0.001, 1, 0));
+        var loads = Map.of(twins.getFirst(), 0.65);
+        var survey =
+                new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), heaps, Map.of());
+        assertThat(new MovePlanner(survey, 0).improvements()).isEmpty();
     }
 
     private static Demand work(double cores) {

@@ -185,6 +185,9 @@ final class Loads {
     boolean hasHeap(NodeId node, Partition partition) {
         double used = heapsUsed.getOrDefault(node, 0.0);
         double share = heapShareOf(partition);
+        // The share was measured in another heap, which may be far larger.
+        double heapMegabytes = (double) facts.heapBytes().getOrDefault(node, Long.MAX_VALUE) / 1e6;
+        if (demandOf(partition).stateMegabytes() > Demand.CAPACITY * heapMegabytes) return false;
         return share == 0 || used < EMPTY_SHARE_OF_HEAP || used + share <= ROOMY_SHARE_OF_HEAP;
     }
 

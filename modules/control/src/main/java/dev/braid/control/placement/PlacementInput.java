@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param demands what each partition needs, where known
  * @param loads how busy each node is, from 0 to 1, where known
  * @param machines a number that is equal for the nodes on one machine, where known
+ * @param heapBytes each node's, where known
  * @param cores how many each node has to itself, where known
  */
 public record PlacementInput(
@@ -22,6 +23,7 @@ public record PlacementInput(
         Map<Partition, Demand> demands,
         Map<NodeId, Double> loads,
         Map<NodeId, Long> machines,
+        Map<NodeId, Long> heapBytes,
         Map<NodeId, Integer> cores) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
@@ -51,11 +53,12 @@ public record PlacementInput(
 
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        return new PlacementInput(
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, demands, loads, machines, cores);
+        return new PlacementInput(other, delays, conditions, demands, loads, machines, heapBytes, cores);
     }
 
     boolean shareAMachine(NodeId one, NodeId other) {

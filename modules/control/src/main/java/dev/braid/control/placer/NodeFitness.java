@@ -159,12 +159,21 @@ public final class NodeFitness {
         }
         var loads = new HashMap<NodeId, Double>();
         var machines = new HashMap<NodeId, Long>();
+        var heaps = new HashMap<NodeId, Long>();
         for (Node node : state.topology().nodes()) {
+            if (view.lastReport(node.id()) instanceof NodeReport report) heaps.put(node.id(), report.heapBytes());
             loads.put(node.id(), view.load(node.id()));
             machines.put(node.id(), view.machineOf(node.id()));
         }
         return new PlacementInput(
-                state, view.links().snapshot(), conditions(), demands, loads, machines, view.cores(state.topology()));
+                state,
+                view.links().snapshot(),
+                conditions(),
+                demands,
+                loads,
+                machines,
+                heaps,
+                view.cores(state.topology()));
     }
 
     /** The failures worth remembering, worst first. */
