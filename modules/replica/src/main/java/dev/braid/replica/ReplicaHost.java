@@ -418,6 +418,12 @@ public final class ReplicaHost implements Replicas {
         start(dataflow, query, partition).standInFor(silent);
     }
 
+    private boolean isFinal(Partition partition) {
+        return dataflow != null
+                && dataflow.query(partition.query()) instanceof Query query
+                && partition.stage() == query.finalStage();
+    }
+
     private boolean hasHistory(Partition partition) {
         return usable(partition) instanceof Query query
                 && query.plan().stages().get(partition.stage()).historyWindows() != 0;
@@ -508,10 +514,10 @@ public final class ReplicaHost implements Replicas {
             context.send(from, Messenger.Priority.CONTROL, status);
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition().placed()) instanceof Failure failure
-                && failure.isPause()
+                && (failure.isPause() || isFinal(ask.partition()))
                 && checkpointWindows(ask.partition()).isEmpty()) {
-            // Silence would have a stand-in called, which would only bring the same work to another node. A table gets
-            // none, and this answer would have its twin take it for lost.
+            // Silence would have a stand-in called, which would only bring the same work to another node, or take
+            // consoles past a dispute. A table gets none, and this answer would have its twin take it for lost.
             var status = new ReplicaMessage.Status(
                     ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.of());
             context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
