@@ -12,7 +12,7 @@ Its links have no limit, and its code is never cold, so it flatters scattering. 
 
 | Seen | Cause | How we know |
 | --- | --- | --- |
-| Slices abroad | Nodes were filtered by room first, and a region with under three sites left then lost its claim. Leaving cost 120 ms, a second slice on a node 100, and a crowded node up to 2,000. | At 1.6 million rows a second, twins went to San Francisco and Santiago while no node in Europe was over 64% busy. |
+| Slices abroad | Nodes were filtered by room first, and a region with under three sites left then lost its claim. Leaving cost 120 ms, a second slice on a node 100, and a crowded node up to 2,000. | At 1.6 million rows a second, twins went to San Francisco and Santiago while no node in Europe averaged over 64% busy. |
 | Parts as slow as the whole | Splitting the *global* stage made each region's stage decode its own frame, and encode it again for each range. That made the regions hot, and each of their parts still had to divide its output. | While four global slices joined, the small regions' stages took about 200 ms, against 60 to 70 with two at three quarters of the load. Stages now encode each range once. |
 | Splits to 16 | The cap of half the cluster's nodes was rounded up. And any five cheaper samples, ever, counted as a gain. | Read from the code |
 | Replays of 59 windows | Any failed fetch barred snapshots for 15 s, and the new slice replayed meanwhile. A donor that died, or was retired, was enough. | `SlowSnapshotTest` failed that way. |
@@ -66,9 +66,33 @@ The stand-in passes on the frames of one that it didn't name, so a single fault 
 
 Tables still get no stand-in. A pipe with no state would do for them, but a suspension's proof needs a node outside the site to hold and report what passed through it.
 
+## Past capacity
+
+`Crowded` with the heavy queries unprotected, and the load going from 0.9 to 2.4 million rows a second for a minute, with the crash in its second half:
+
+- `anomalies` was on time until the crash. Then 17 of its 150 deliveries were late, and it was at most 3 windows behind. `q1` fell 40 behind.
+- `status` said that Amsterdam's ingest nodes used 88% of their cores, and to add three.
+- `q1` was on time again about 50 s after the load fell. The two twins that had left Europe came back.
+
+At 3.5 million, ingest alone fills two sites. The protected queries fell 50 windows behind too, and the benchmark ran out of heap before it showed a recovery.
+
+## On real processes
+
+One run each, at 5af658a4, on a machine that ran nothing else. The engine is cheaper there than in the failed run, so the gain is not the placer's alone.
+
+| Scenario | Seed | Outcome |
+| --- | --- | --- |
+| `doubling` | 901 | Passed |
+| `crowded-regions` | 902 | Passed |
+| | 901 | **Failed:** `q1` had a p99 of 4,931 ms in the calm phase. `anomalies` was 100% on time, with a p99 of 1,069. It took 8.2 cores, and 123 Mbit/s between regions. |
+| | 903 | **Failed** while the host withheld much of the CPU, and the lab lagged by 521 ms. No window was on time, the worst took 75 s, and none came in the last two phases, though only 8.7 cores were then in use. The report counted 3 as lost, which may be exports that timed out. The logs are gone. |
+
+An earlier run, in which other work left the 21 nodes 3.4 cores, also stopped delivering and counted 3 as lost. There the three were one trio's answers of 503, for a window that it had not sealed.
+**Neither stall has been traced.** A starved cluster that doesn't come back is the first thing to look at.
+
 ## What was not shown
 
-- **`crowded-regions.yaml` and `doubling.yaml` have no valid run on real processes.** In the one attempt other work held the machine, and 21 nodes got 3.4 cores.
-- `merge.yaml` split on time and gave 495 right answers. Then the same load stalled it for 20 s, and its merge was not seen.
+- No real run had a load that fills the nodes as much as 0.6's did.
+- `merge.yaml` split on time and gave 495 right answers. Then other work on the machine stalled it for 20 s, and its merge was not seen.
 - `network/flood.yaml` still fails as before: `worst_prefixes` took 2.6 s at the second freeze, and p99 rose by 59 ms. It takes 1.6 to 1.7 s in that freeze before the placer acts, and the 2.6 came in the second when repairs began.
-- The placer still has 24 passes, and no less code.
+- The placer still has 24 passes, and 130 more lines. `Sizing` and `SliceHeat` went from 511 to 433.
