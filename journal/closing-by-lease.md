@@ -105,3 +105,22 @@ If that peer loses its disk, and the taker its power, the one close that is left
 | --- | --- |
 | Judge again whenever an awaited source hasn't covered a closed window | A roster that is rebuilt from marks can await a source that had lapsed. That would give a window two seals. |
 | A member's word that it has judged counts only at a peer that holds the batches which it judged by | Sound, we believe. It adds a fetch to closing whenever rosters differ, and needs a model with a source in it. |
+
+**A probe that starts in an outage.** Seed 7220328 of `RandomFaultsTest` gave a sound one late rows. Its first batch had waited 4.9 s for the trio, so it passed for a slow clock, with only a grace to spend. Then it lost 3 s at a failed node,
+and was given up on half a second later, while it was catching up ten times as fast as time passed. Giving every such newcomer a whole lease mended the seed, but nine slow clocks then held a cold site for too long in `FallingBehindTest`.
+Now its last grace starts again with each batch that gains, until it has been behind for a lease.
+
+## Why the package is not half its size
+
+The target was 1,787 lines, and it has about 2,850. We had expected the lease to leave many rules with nothing to do, and [took 33 out](../experiments/closing/drop-a-rule.py), one at a time.
+
+| Without it | Rules |
+| --- | --- |
+| A test has late rows, or loses a window | A brief cut starts leases again; peers hear of a slow answer; time to fail over is free; a failure starts the long wait again; a batch that overtakes another renews; so does any behind a queue; finished sources vouch only for those that they outlasted; a woken member settles first; a shorter declaration binds late |
+| A test waits too long, most by 5 s or more | Sources that died earlier, have moved, have finished since, or are kept out, in the count of an outage; asking past a quiet peer; a batch that is not due; the span that a moved source brings; sending a window's last copies at once |
+| A count of missing sources, or of messages, is off | Two rules on batches that come at the last moment; an idle trio's turns |
+
+That is 20. The other 13 passed singly in the 23 quicker classes, and together gave late rows in one of `RandomFaultsTest`'s usual seeds. We didn't find which. They are about 70 lines, and each answers a failure that an earlier entry describes, so they stay.
+
+The lease replaced only the question of which nodes are sound. What is left is who is awaited (850 lines), the read-through clock and the time that a member held a source up (760), the outage of half (200), the lease and its budget (400), and the rounds that ask the peers (650).
+Halving that means giving up a promise. The cheapest, by our estimate, are a declared time for forwarded sources (120 lines) and the naming of sources that are late by habit (110).

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -128,6 +130,20 @@ class ProbeHabitsTest {
             assertThat(site.run(20_000).sealed.get("ams+2").get(window).atMillis() - Windows.endMillis(window))
                     .isBetween(10_000L, 10_100L);
         }
+    }
+
+    @Test
+    void aProbeThatStartsInAnOutageMayLoseItsFailoverTimeBeforeItHasCaughtUp() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(9, false);
+        site.run(3000).world.machines().forEach(Machine::kill);
+        Probe newcomer = site.run(1000).addProbe(0, true);
+        newcomer.queueMillis = 50;
+        site.run(6000).world.machines().forEach(Machine::start);
+        site.world.runUntil(() -> newcomer.sent.get(1).receipt != null, Duration.ofSeconds(10));
+        site.run(300).cutFromClients(newcomer.node);
+        site.run(15_000).heal();
+        assertThat(newcomer.lateWindows()).isEmpty();
     }
 
     @Test

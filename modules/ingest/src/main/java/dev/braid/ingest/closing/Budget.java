@@ -59,9 +59,11 @@ final class Budget {
         long elapsedMillis = Math.min(now - advancedAt, REFILL_MILLIS);
         long leaseMillis = source.lease.millis(Windows.of(from));
         boolean wasSpent = isSpent();
-        if (!wasSpent) spentAt = now;
         advancedAt = now;
         lagMillis = nowMillis - until;
+        // One that began in an outage has yet to show that its clock is right, and is doing so while it gains.
+        boolean isCatchingUp = mayHaveBeenHeldUp && lagMillis < bestLagMillis && behindMillis <= leaseMillis;
+        if (!wasSpent || isCatchingUp) spentAt = now;
         if (leastLagMillis <= grace) mostBehindMillis = BEHIND_MILLIS;
         else mostBehindMillis = leastLagMillis <= Windows.DEADLINE_MILLIS ? source.lease.millis() : grace;
         mostFarBehindMillis = LEASES * source.lease.millis();
