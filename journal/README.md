@@ -176,6 +176,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
 | [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |
+| [audit-0.7](audit-0.7.md) | Early work, left-out sites and the upgrade, checked from outside against an oracle in Python |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |
 | [manual](manual.md) | The manual's examples, run as a new user would |

@@ -1,0 +1,49 @@
+# An outside check of 0.7's newest work
+
+An independent tester (a model), who wrote none of the code, recorded what probes sent and consoles got on real processes. [checks/promises.md](../checks/promises.md) lists the promises.
+
+## The problem
+
+The site stage, the frames' coding and the way of leaving a site out were all rewritten, and stages now work on input that isn't yet certain. The campaigns that existed sum small integers, and the lab's rows have three columns.
+Neither would notice a wrong state for doubles, a key that stops fitting its packing, or a wrong guess that escapes.
+
+## The oracle
+
+[`rig/drawn.py`](../checks/rig/drawn.py) draws rows and queries, and answers them in Python with exact fractions. DuckDB was the other choice, but it raises an error where Braid gives null, and rounds sums of doubles at each step, so it would have needed tame rows.
+The rows have every type, 6% nulls, skewed keys, and bursts of extremes. The queries have up to five keys, filters, most kinds of aggregate, `HOP`, `TUMBLE`, `LAGGED`, `HAVING` and top N.
+
+It agreed with the engine at its first run, which proves little. With the planted bug `unconfirmed-guess-escapes`, `early-work.py 1 30 30 2 calm` found 21 wrong windows and queries that had stopped over different frames.
+
+## What ran
+
+The machine was very busy, so no run says anything about deadlines. Each window was read at two or more consoles.
+
+| Campaign | Commit | Right windows | What it met |
+| --- | --- | --- | --- |
+| `early-work.py 1 25 30 2 calm` | 166922be | 1,230 | 222 hits, 816 misses |
+| `early-work.py 2 150 48 2` | f80cf2ad | 8,756 | 10 faults, two of them lost disks; 7,884 hits, 5,478 misses, 2,016 dropped folds |
+| `early-work.py 4 120 36 2 greedy` | 5af658a4 | 5,237 | 11 faults; two guesses failed |
+| `early-work.py 3 200 60 3 120 jit` | 5af658a4 | 17,176 | 13 faults, 30 orders to slice, 26,995 late rows; 9,348 hits, 9,224 misses |
+| `early-work.py 6 110 30 2 150 greedy many` | b29ca027 | 4,786 | 5 faults, paused queries, a median delay of 11 s |
+| `early-work.py 5 110 40 2 500 jit many` | b29ca027 | 5,140 | 8 faults, a million rows; 13,224 hits, 8,288 misses |
+| `left-out-sites.py`, seeds 1 to 4, with 4 to 6 sites | 5af658a4, and just before it | 23,063 | 56 outages and other faults, nine of them placers' deaths; 8,550 windows left a site out |
+| `left-out-sites.py`, seeds 5 and 6, `rough` | b29ca027 | 7,724 | 39 of those; 4,093 windows left a site out |
+| `used-upgrade.py`, from 0.6 | 5af658a4 | All | A suspended site, a replacement under way, an emptied disk |
+| `drawn-upgrade.py`, from 0.6 | b29ca027 | 11,759 | Drawn aggregates in panes whose input had expired |
+
+None had a wrong window, a gap, a repeat, a difference between consoles or a node that ended by itself. The scripts grew between these runs, so a seed now draws other faults.
+During the outages 388 dashboard's questions were answered, 126 of them with `ends_at`, and each equalled the consoles' windows. Twelve got no reply, from nodes that may have been down.
+
+## Finds
+
+Both are in the agent's remote write, and need no fault. OTLP shares the code.
+
+- [Samples of one series lose their order](../checks/regressions/connectors/pushed-samples-lose-their-order.md), so `LATEST` gives a counter's oldest value.
+- [A NaN or an infinity gets 204, and is not saved](../checks/regressions/connectors/pushed-infinities-vanish.md).
+
+## What gave no verdict, or was not reached
+
+- 760 windows were not judged: results that were cut short, a reader's first windows, and tables or waiting queries for which a late row leaves the answer open. Consoles' copies of them were still compared.
+- Seeds 7 and 8 of `left-out-sites.py` were stopped to free the machine.
+- A `partial` window may begin its look-back at any second. Averages may be off by a part in 10^12, and variances by one in 10^9.
+- Not checked: deadlines, `late`, `stale` and `missing_sources`; shards, combiners and regional feeds; joins and `SESSION` among the drawn queries; power loss with unsynced writes; outages longer than the retention; OTLP on the wire, and Avro.
