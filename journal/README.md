@@ -37,7 +37,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [fencing](fencing.md) | Restarting beside a dead member |
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site; false stalls; why not TLS |
-| [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
+| [ingest-cost](ingest-cost.md), [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
 | [round-cost](round-cost.md) | A tick's length from what rounds and hedges cost; code that the JVM threw away; the heap's first touch |
 | [calm-path](calm-path.md) | Two small savings that are not shipped, and how to measure such; huge pages gain next to nothing |
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
