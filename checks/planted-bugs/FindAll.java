@@ -26,8 +26,9 @@ public final class FindAll {
     private static Instrumentation instrumentation;
 
     private final RememberingPlanner planner = new RememberingPlanner();
-    private final Simulation.Settings settings = new Simulation.Settings(
-            Files.readString(Path.of("examples/lanternet.sql")), 2, 1, Duration.ofSeconds(15), false);
+    private final String sql = Files.readString(Path.of("examples/lanternet.sql"));
+
+    private volatile Simulation.Settings settings;
 
     /** Whether the bug that is being sought needs queries that read others. */
     private volatile boolean stacked;
@@ -44,6 +45,9 @@ public final class FindAll {
 
     private boolean find(Path bug) throws Exception {
         stacked = bug.getFileName().toString().startsWith("reader-");
+        // With fewer, leaving a site out takes a new version.
+        int sites = bug.getFileName().toString().startsWith("epoch-") ? 5 : 2;
+        settings = new Simulation.Settings(sql, sites, 1, Duration.ofSeconds(15), false);
         var next = new AtomicLong(1);
         while (next.get() <= (COUNTED_SEEDS > 0 ? COUNTED_SEEDS : LAST_SEED)) {
             redefine(bug, true);

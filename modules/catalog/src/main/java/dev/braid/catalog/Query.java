@@ -373,6 +373,13 @@ public record Query(
         return epochs;
     }
 
+    /** With the trios that some epoch counts, which its replicas must be placed for. */
+    public Query overAllEpochs() {
+        if (timeline.changes().size() < 2) return this;
+        List<String> counted = withSitesOf(epochs()).trios;
+        return changed(copy -> copy.trios = counted);
+    }
+
     /** The epoch that has a window, or else the nearest. */
     public Query epochAt(long window) {
         List<Query> epochs = epochs();

@@ -15,6 +15,11 @@ public record SharedJob(Query query, List<Long> members, List<Long> served) {
         return query.id();
     }
 
+    /** The members whose sites it goes by. */
+    public List<Long> followed() {
+        return served.isEmpty() ? members : served;
+    }
+
     public SharedJob serving(List<Long> ids) {
         return new SharedJob(query, members, List.copyOf(ids));
     }

@@ -101,7 +101,9 @@ public final class Zones {
         var thisZone = new BitSet();
         for (int index = 0; index <= target; index++) {
             Stage stage = stages.get(index);
-            if (stage.scope() == Stage.Scope.SITE && reads(query.id(), stage, site)) {
+            // A region's stage may run only because it has that site.
+            if ((stage.scope() == Stage.Scope.SITE || stage.scope() == Stage.Scope.REGION)
+                    && isFedBy(query, stage, site)) {
                 anyZone.set(index);
                 thisZone.set(index, site.region().equals(zone));
             }

@@ -7,11 +7,13 @@ import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,29 @@ class RoutineOutageTest extends OutageScenario {
         }
         heals.forEach(Runnable::run);
         awaitAllSites(60);
+        assertThat(cluster.catalog().queries()).hasSize(4);
+        checkResults();
+    }
+
+    @Test
+    void aWholeRegionLosesItsReplicasAndGetsNewOnes() {
+        start(7, 10, SQL);
+        String site = bystanders().getFirst();
+        String region = cluster.topology.site(site).region();
+        List<String> sites = cluster.topology.sites().stream()
+                .filter(each -> each.region().equals(region))
+                .map(Site::name)
+                .toList();
+        List<Runnable> heals = sites.stream().map(this::cut).toList();
+        millisUntilLiveWithout(sites.toArray(String[]::new));
+        long live = now();
+        await(
+                30,
+                () -> cluster.catalog().replicas().stream()
+                        .noneMatch(replica -> replica.partition().zone().equals(region)));
+        heals.forEach(Runnable::run);
+        awaitAllSites(60);
+        assertThat(deliveries.lateFrom(live)).isEmpty();
         assertThat(cluster.catalog().queries()).hasSize(4);
         checkResults();
     }
@@ -152,14 +177,14 @@ class RoutineOutageTest extends OutageScenario {
     @ParameterizedTest
     @ValueSource(longs = {11, 12, 13})
     void consolesAgreeThroughOverlappingOutages(long seed) {
-        storm(seed, 8);
+        storm(seed, 7, 8);
     }
 
-    void storm(long seed, int steps) {
-        start(seed, 10, SQL);
+    void storm(long seed, int sites, int steps) {
+        start(seed, sites, SQL);
         var random = world.forkRandom();
         for (int step = 0; step < steps; step++) {
-            String site = "s" + random.nextInt(10);
+            String site = "s" + random.nextInt(sites);
             Runnable undo = switch (random.nextInt(7)) {
                 case 0, 1 -> cut(site);
                 case 2 -> world.network().cutOneWay(at(site), at(site).negate());
@@ -180,7 +205,13 @@ class RoutineOutageTest extends OutageScenario {
             run(random.nextDouble(0.2, 9));
         }
         run(40);
-        assertThat(ask("s0-1", "POST sites/s0,s1,s2,s3,s4,s5,s6,s7,s8,s9/resume")
+        assertThat(ask(
+                                "s0-1",
+                                "POST sites/"
+                                        + cluster.topology.sites().stream()
+                                                .map(Site::name)
+                                                .collect(Collectors.joining(","))
+                                        + "/resume")
                         .status())
                 .isEqualTo(200);
         awaitAllSites(120);

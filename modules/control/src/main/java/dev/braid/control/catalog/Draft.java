@@ -8,6 +8,7 @@ import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.Timeline;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
@@ -20,6 +21,7 @@ import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -30,6 +32,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next version while it is being edited. */
@@ -326,15 +330,47 @@ public final class Draft {
         leaveJob(query.id());
     }
 
-    /** Gives each shared job the sites that its members count. */
-    public void alignJobs() {
+    /** Gives each shared job the sites that its members count, and takes the replicas of regions that no epoch has any more. */
+    public void followEpochs() {
         sharedJobs.replaceAll(job -> new SharedJob(
                 job.query()
                         .withSitesOf(queries.stream()
-                                .filter(query -> job.members().contains(query.id()))
+                                .filter(query -> job.followed().contains(query.id()))
+                                .map(Query::overAllEpochs)
                                 .toList()),
                 job.members(),
                 job.served()));
+        var zones = new HashMap<Long, List<List<String>>>();
+        for (Query query : queriesAndJobs()) {
+            if (query.leftOutSites().isEmpty() || (query.timeline().equals(Timeline.NONE) && queries.contains(query)))
+                continue;
+            Query placed = query.overAllEpochs();
+            zones.put(
+                    query.id(),
+                    IntStream.rangeClosed(0, query.finalStage())
+                            .mapToObj(stage -> Zones.of(topology, placed, stage))
+                            .toList());
+        }
+        Predicate<Partition> isNeedless = partition -> zones.get(partition.query()) instanceof List<List<String>> its
+                && !its.get(partition.stage()).contains(partition.zone());
+        moves.removeIf(move -> isNeedless.test(move.partition()));
+        replicas.removeIf(replica -> isNeedless.test(replica.partition()));
+    }
+
+    /** The jobs and versions that have taken a site back since the base. Its region may have no replicas. */
+    public List<Query> withReturningSites(ClusterState base) {
+        return Stream.concat(
+                        sharedJobs.stream().map(SharedJob::query),
+                        queries.stream().filter(query -> query.timeline().version() == version))
+                .filter(query -> base.findQuery(query.id()) instanceof Query before
+                        && !Set.copyOf(before.overAllEpochs().trios())
+                                .containsAll(query.overAllEpochs().trios()))
+                .toList();
+    }
+
+    private List<Query> queriesAndJobs() {
+        return Stream.concat(queries.stream(), sharedJobs.stream().map(SharedJob::query))
+                .toList();
     }
 
     public void removeJob(long id) {
@@ -386,9 +422,11 @@ public final class Draft {
         return toState(base.catalog().version());
     }
 
-    /** Whether it has gained versions or shared jobs since the base, or lost a job. Those get replicas as it is proposed. */
+    /** Whether it has gained versions or shared jobs since the base, or lost a job, or taken a site back. Those get replicas as it is proposed. */
     public boolean needsPlacing(ClusterState base) {
-        return nextQueryId != base.nextQueryId() || !withoutTheirJob(base).isEmpty();
+        return nextQueryId != base.nextQueryId()
+                || !withoutTheirJob(base).isEmpty()
+                || !withReturningSites(base).isEmpty();
     }
 
     public ClusterState toState() {

@@ -9,11 +9,9 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
-import dev.braid.operators.plan.Stage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +56,7 @@ final class Recounts {
             List<String> trios = triosAt(site, openTrios(version));
             return changed.trios().containsAll(trios) && !QuerySites.missesAStream(state, version, trios);
         });
-        return hasAllTheirRows && hasTheSameShape(version, changed) ? changed : null;
+        return hasAllTheirRows && hasSitesEnough(version) && hasSitesEnough(changed) ? changed : null;
     }
 
     /** For a handover that all have confirmed. A site that has been heard again meanwhile stays. */
@@ -72,7 +70,7 @@ final class Recounts {
             LOG.info("From window {}, {} leaves out {}", window, changed.name(), changed.leftOutSites());
             return changed;
         });
-        draft.alignJobs();
+        draft.followEpochs();
     }
 
     private boolean isAway(String site) {
@@ -89,21 +87,10 @@ final class Recounts {
                                 && use.withSharesOf(draft.inputs).lostShares().isEmpty());
     }
 
-    /** Whether all epochs can run on the same replicas. A region that loses its last site has none. */
-    private boolean hasTheSameShape(Query version, Query changed) {
-        List<List<String>> regions = regionsOfStages(version);
+    private boolean hasSitesEnough(Query version) {
         return version.lastSite() == null
-                && sitesOf(version.trios()).size() >= LEAST_SITES
-                && changed.epochs().stream()
-                        .allMatch(epoch -> sitesOf(epoch.trios()).size() >= LEAST_SITES
-                                && regionsOfStages(epoch).equals(regions));
-    }
-
-    private List<List<String>> regionsOfStages(Query epoch) {
-        return IntStream.range(0, epoch.finalStage())
-                .filter(stage -> epoch.plan().stages().get(stage).scope() == Stage.Scope.REGION)
-                .mapToObj(stage -> Zones.of(draft.topology, epoch, stage))
-                .toList();
+                && version.epochs().stream()
+                        .allMatch(epoch -> sitesOf(epoch.trios()).size() >= LEAST_SITES);
     }
 
     private Timeline timelineOf(Query version) {

@@ -68,7 +68,7 @@ public final class Sharing {
             else if (draft.handovers.isEmpty() && isOnTime(state, job)) switchTo(job, draft);
         }
         for (Proposal proposal : proposals) start(proposal, draft);
-        draft.alignJobs();
+        draft.followEpochs();
         review(state);
     }
 

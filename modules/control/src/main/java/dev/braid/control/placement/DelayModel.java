@@ -33,10 +33,11 @@ final class DelayModel {
         this.query = query;
         this.consoles = consoles;
         List<Stage> stages = query.plan().stages();
+        Query placed = query.overAllEpochs();
         for (int stage = 0; stage < stages.size(); stage++)
             for (Stage.Edge edge : stages.get(stage).inputs())
-                for (String zone : Zones.of(layout.topology(), query, stage))
-                    for (String feeding : Zones.feeding(layout.topology(), query, edge, zone))
+                for (String zone : Zones.of(layout.topology(), placed, stage))
+                    for (String feeding : Zones.feeding(layout.topology(), placed, edge, zone))
                         link(new Zone(edge.from(), feeding), new Zone(stage, zone), edge);
     }
 

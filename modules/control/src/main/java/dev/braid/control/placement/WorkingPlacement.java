@@ -258,7 +258,7 @@ public final class WorkingPlacement {
             Stage spec = query.plan().stages().get(stage);
             if (spec.scope() == Stage.Scope.SITE || runnerOf(query, stage) != query.id()) continue;
             if (stage == query.finalStage() && facts.state().catalog().findJob(query.id()) != null) continue;
-            for (String zone : Zones.of(topology(), query, stage))
+            for (String zone : Zones.of(topology(), query.overAllEpochs(), stage))
                 for (Partition slice : spec.splittable()
                         ? slicesOf(query.id(), stage, zone)
                         : List.of(new Partition(query.id(), stage, zone, 0, 1))) found.addAll(slotsOf(query, slice));

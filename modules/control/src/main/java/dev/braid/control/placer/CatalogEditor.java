@@ -109,7 +109,10 @@ public final class CatalogEditor {
         List<Query> added = draft.queries.stream()
                 .filter(query -> query.id() >= base.state().nextQueryId())
                 .toList();
-        List<Query> unplaced = Stream.concat(draft.withoutTheirJob(base.state()).stream(), added.stream())
+        List<Query> unplaced = Stream.of(
+                        draft.withReturningSites(base.state()), draft.withoutTheirJob(base.state()), added)
+                .flatMap(List::stream)
+                .distinct()
                 .toList();
         boolean complete =
                 unplaced.isEmpty() && draft.sharedJobs.stream().allMatch(shared -> draft.hasReplicas(shared.id()));

@@ -73,6 +73,7 @@ final class Retirement {
                 else removeReplicas(state, draft, query);
             }
         }
+        draft.followEpochs();
     }
 
     /** Once the consoles have all its windows, nothing computes them again. */

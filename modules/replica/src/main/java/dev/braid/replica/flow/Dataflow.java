@@ -75,11 +75,20 @@ public final class Dataflow {
     public SequencedMap<Partition, Query> variants(Partition partition) {
         var variants = new LinkedHashMap<Partition, Query>();
         for (Query epoch : epochs.computeIfAbsent(partition.query(), this::epochsOf))
-            variants.merge(
-                    partition.inVariant(Zones.variant(catalog.topology(), epoch, partition.stage(), partition.zone())),
-                    epoch,
-                    (one, other) -> other.spanning(one.firstWindow(), Math.max(one.endWindow(), other.endWindow())));
+            if (hasZoneOf(epoch, partition))
+                variants.merge(
+                        partition.inVariant(
+                                Zones.variant(catalog.topology(), epoch, partition.stage(), partition.zone())),
+                        epoch,
+                        (one, other) ->
+                                other.spanning(one.firstWindow(), Math.max(one.endWindow(), other.endWindow())));
         return variants;
+    }
+
+    private boolean hasZoneOf(Query epoch, Partition partition) {
+        return epoch.leftOutSites().isEmpty()
+                || epoch.plan().stages().get(partition.stage()).scope() != Stage.Scope.REGION
+                || Zones.of(catalog.topology(), epoch, partition.stage()).contains(partition.zone());
     }
 
     /** The query as a variant sees it, or null if no epoch needs that. */
@@ -92,7 +101,7 @@ public final class Dataflow {
         if (!(query(id) instanceof Query query)) return List.of();
         if (!(catalog.findJob(id) instanceof SharedJob job)) return query.epochs();
         var all = new ArrayList<Query>();
-        for (long memberId : job.served().isEmpty() ? job.members() : job.served())
+        for (long memberId : job.followed())
             if (query(memberId) instanceof Query member)
                 for (Query epoch : member.epochs())
                     all.add(query.withSitesOf(List.of(epoch))
