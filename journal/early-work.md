@@ -34,7 +34,8 @@ Times are from the seal to the last console node, for the slowest query. The dis
 In the window of 651, the other site, which awaited nobody and guessed nothing, took 460 ms for its own stage on a starved machine. Of 144 guesses at sites, 141 hit, and all 1,195 of the later stages'.
 At a third of that load on four cores, the first column was 292, 208, 194, 140 and 173.
 
-Lanternet's p99 through faults, with 60 sites, was not measured here: its 180 JVMs were not ready within three minutes on the shared machine. Its target of 750 ms is close to a floor, since a dead probe's seal comes at about 550 and the farthest console is 150 away.
+Lanternet's p99 through faults, with 60 sites, was not measured here: its 180 JVMs were not ready within three minutes on the shared machine. A try with 30 sites, at a load average of 150, broke down in its warm-up: receipts took up to 9 s, several sites stopped sealing under `outage_grace`, and consoles got no later window. The nodes had 8 cores between them. No other cause was found, and none was ruled out.
+The target of 750 ms is close to a floor, since a dead probe's seal comes at about 550 and the farthest console is 150 away.
 
 **The roofline** is the seal and the distance. A confirmed stage takes 0.1 to 0.2 ms from its last digest to its own. The rest is four loops in a row, each of which may be resting for 3 ms, holding a packet for 8, or writing 50 results to consoles.
 
