@@ -20,10 +20,12 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
 public final class QuerySites {
     private static final int MOST_WARM_UP_WINDOWS = 120;
+    /** A cluster forms once most of its catalog's members run, and the other nodes take a while longer. */
+    private static final int FORMING_WINDOWS = 60;
 
     private record Seal(long before, long seenMillis) {}
 
     private final Map<String, Seal> lastSeals = new HashMap<>();
+    private final Set<String> begun = new HashSet<>();
     private final Probations probations;
     private final ClusterView view;
     private final Handovers handovers;
@@ -403,7 +408,8 @@ public final class QuerySites {
     /** A trio that is sealing its backlog is late, but not silent, and so is one that waits for a lease. A new one owes nothing until its first window has ended. */
     private long silentMillis(ClusterState state, Trio trio) {
         long silent = Lag.silentMillis(view, trio);
-        if (Lag.awaitsALease(view, trio)) return 0;
+        boolean isForming = Windows.of(view.millis()) < state.catalog().firstInput() + FORMING_WINDOWS;
+        if ((isForming && !begun.contains(trio.name())) || Lag.awaitsALease(view, trio)) return 0;
         if (lastSeals.get(trio.name()) instanceof Seal seal)
             silent = Math.min(silent, view.millis() - seal.seenMillis());
         if (view.isOutOfReach(state.topology().site(trio.site())))
@@ -429,6 +435,7 @@ public final class QuerySites {
         for (Trio trio : state.topology().trios()) {
             long before = Lag.sealedBefore(view, trio);
             Seal last = lastSeals.get(trio.name());
+            if (before > state.catalog().firstInput() && Lag.sealsOnTime(view, trio)) begun.add(trio.name());
             // The first report doesn't tell when that window was sealed.
             if (before > 0 && (last == null || before > last.before() || Lag.awaitsALease(view, trio)))
                 lastSeals.put(trio.name(), new Seal(before, last == null ? 0 : view.millis()));
