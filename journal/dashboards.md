@@ -2,7 +2,7 @@
 
 ## The problem
 
-While a query was stale, every question that could read its newest windows waited 15 s and was refused. A trial user lost every panel just when it was needed. The refusal had a reason:
+While a query was stale, every question that could read its newest windows waited 15 s and was refused. An independent tester (a model) lost every panel just when it was needed. The refusal had a reason:
 [a report that silently lacked windows](../checks/regressions/history/report-lacks-waiting-windows.md) was a wrong answer in 0.5.
 
 ## Which questions may be short

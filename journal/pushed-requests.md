@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial user could not connect Prometheus or OpenTelemetry. Both push, and send a request again after a 5xx or no reply. So the agent must answer only when the rows are safe, and count a repeat once, also if it was killed in between.
+An independent tester (a model) could not connect Prometheus or OpenTelemetry. Both push, and send a request again after a 5xx or no reply. So the agent must answer only when the rows are safe, and count a repeat once, also if it was killed in between.
 A sample is a second or so old when it comes, so its row is [moved to the present](../docs/sending.md#a-rows-time). The repeat's rows would get other times, and no site could tell that they are the same.
 
 ## Options
@@ -24,6 +24,11 @@ That is three syncs a parcel. If they take longer than `grace`, the agent holds 
 
 [The check](../checks/regressions/connectors/pushed-rows-count-once.py) kills the agent six times, twice while no receipt can come. Two seeds held, with about 12,000 rows each. With the site's answer inverted on purpose, it found 800 rows doubled.
 In those runs every open parcel had been saved, so the other branch rests on `KafkaInputTest`, which shares its code.
+
+## What an independent tester (a model) found
+
+- A counter's three samples in one request all got the parcel's time, so `LATEST` gave the first. I had moved rows to the present as any pipe's are, and forgotten that a series is a key. Now each series keeps its order.
+- A NaN got 204, and the site then rejected its row. It is now a bad sample before it is packed.
 
 ## Bounds
 

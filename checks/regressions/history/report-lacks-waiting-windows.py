@@ -14,7 +14,8 @@ time.sleep(45)
 wrong = []
 for name, (age, rest) in QUESTIONS.items():
     end = this_window() - age
-    status, rows = ask(c, "a-1", "SELECT count(*) AS n " + rest.format(first=end - 30, end=end))
+    status, reply = c.call("a-1", "/v1/select", "SELECT count(*) AS n " + rest.format(first=end - 30, end=end), 90)
+    rows = reply["rows"] if status == 200 else reply
     say(name, status, rows)
     need(status in (200, 503), rows)
     if status == 200 and rows != [{"n": 30}]:

@@ -17,6 +17,7 @@ final class RowLayout {
     private final Schema sentSchema;
     private final int unfilledColumns;
     private final List<Integer> keyColumns;
+    private final boolean isKeyNamed;
 
     /**
      * With no key named, a stream that has a prefix is taken for routes, whose key is the prefix and the peer.
@@ -27,6 +28,7 @@ final class RowLayout {
         unfilledColumns = sent.size() - schema.size();
         this.schema = schema;
         sentSchema = sent;
+        isKeyNamed = !key.isEmpty();
         for (String name : key)
             if (schema.indexOf(name) < 1) throw new MalformedException("--key: the stream has no column " + name);
         Stream<String> names =
@@ -63,6 +65,7 @@ final class RowLayout {
 
     @Nullable
     Object key(List<@Nullable Object> values) {
+        if (!isKeyNamed && values.size() > schema.size() + 1) return values.getLast();
         if (keyColumns.isEmpty()) return null;
         var key = new ArrayList<@Nullable Object>(keyColumns.size());
         for (int column : keyColumns) key.add(canonical(schema.field(column).type(), values.get(column)));

@@ -58,6 +58,16 @@ class DividedStageTest {
     }
 
     @Test
+    void soDoTheyInASharedScan() {
+        assertStrainedAlike(
+                builder.aggregate(
+                        scan,
+                        List.of(scan.ref(1)),
+                        List.of(AggregateCall.of(AggregateCall.Kind.SUM, Type.DOUBLE, scan.ref(2)))),
+                1_200_000);
+    }
+
+    @Test
     void aStageIsStrainedByItsOwnGroupsWhicheverOthersShareItsScan() {
         List<Expr> key = List.of(scan.ref(1));
         List<AggregateCall> values = List.of(

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 public interface Format {
     interface Sink {
         /**
-         * Takes one row: a value for each column, and then perhaps its own source. A row whose input gives no time has a
-         * null there.
+         * Takes one row: a value for each column, then perhaps its own source, and after that perhaps the series whose order it must
+         * keep. A row whose input gives no time has a null there.
          */
         void row(List<@Nullable Object> values) throws IOException;
 

@@ -42,7 +42,7 @@ public final class Samples {
 
     private List<@Nullable Object> row(
             Schema columns, String metric, Map<String, String> labels, long millis, Number value) {
-        var row = new ArrayList<@Nullable Object>(columns.size());
+        var row = new ArrayList<@Nullable Object>(columns.size() + 1);
         for (Field field : columns.fields())
             row.add(
                     labelsOfColumns.get(field.name()) instanceof String label
@@ -50,10 +50,27 @@ public final class Samples {
                             : switch (field.name()) {
                                 case "ts" -> millis;
                                 case "metric" -> metric;
-                                case "value" -> value;
+                                case "value" -> finite(value);
                                 default -> valueOf(field, labels.get(field.name()));
                             });
+        row.add(seriesOf(metric, labels));
         return row;
+    }
+
+    /** Two series that share a number only cost each other a millisecond. */
+    private static long seriesOf(String metric, Map<String, String> labels) {
+        long sum = metric.hashCode();
+        for (var label : labels.entrySet())
+            sum += Long.rotateLeft(
+                            (31L * label.getKey().hashCode() + label.getValue().hashCode()) * 0x9e3779b97f4a7c15L, 29)
+                    * 0xbf58476d1ce4e5b9L;
+        return sum;
+    }
+
+    /** A site takes no other, and would reject the row only after its sender had been told that it is saved. */
+    private static Number finite(Number number) {
+        if (!Double.isFinite(number.doubleValue())) throw new MalformedException(number + " is not a finite number");
+        return number;
     }
 
     private @Nullable Object valueOf(Field field, @Nullable String label) {
@@ -61,12 +78,8 @@ public final class Samples {
         if (label.equals(NO_SINGLE_VALUE)) throw new MalformedException(field.name() + " must be a single value");
         // A program wrote it, so a point is a decimal point.
         return field.type().equals(Type.DOUBLE) || field.type().kind() == Type.Kind.DECIMAL
-                ? numberOf(label)
+                ? finite(TextValues.plainNumber(label))
                 : values.parse(field, label);
-    }
-
-    private static Number numberOf(String label) {
-        return label.equals("+Inf") ? (Number) Double.POSITIVE_INFINITY : TextValues.plainNumber(label);
     }
 
     /** The exporter gives a lost ping no time, which reads as 0. */
