@@ -120,7 +120,12 @@ The target was 1,787 lines, and it has about 2,890. We had expected the lease to
 | A test waits too long, most by 5 s or more | Sources that died earlier, have moved, have finished since, or are kept out, in the count of an outage; asking past a quiet peer; a batch that is not due; the span that a moved source brings; sending a window's last copies at once |
 | A count of missing sources, or of messages, is off | Two rules on batches that come at the last moment; an idle trio's turns |
 
-That is 20. The other 13 passed singly in 24 of the classes that concern closing, and together gave late rows in one of `RandomFaultsTest`'s usual seeds. We didn't find which. They are about 70 lines, and each answers a failure that an earlier entry describes, so they stay.
+That is 20. The other 13 passed singly in 23 of the classes that concern closing, and together gave late rows in one of `RandomFaultsTest`'s usual seeds. We didn't find which. They are about 70 lines, and each answers a failure that an earlier entry describes, so they stay.
 
 The lease replaced only the question of which nodes are sound. What is left is who is awaited (850 lines), the read-through clock and the time that a member held a source up (760), the outage of half (200), the lease and its budget (400), and the rounds that ask the peers (650).
 Halving that means giving up a promise. The cheapest, by our estimate, are a declared time for forwarded sources (120 lines) and the naming of sources that are late by habit (110).
+
+## Requests that come out of a cut one by one
+
+Seed 200 of the simulator cut a site from all its senders for 3 s. TCP then sent each stuck request again 3.15 s after it was made, so one probe's batches came steadily, 3.15 s late. Had it stayed silent, it would have had `failover_grace`.
+But its budget measured that lag against its declared lease of half a second, and was spent in four batches. The budget now goes by the lease that the owed batch really has.

@@ -144,6 +144,20 @@ class HeadsUpTest {
         Promises.check(site);
     }
 
+    /** The others are back at once, and this one's requests each wait for their own connection's next try. */
+    @ParameterizedTest
+    @ValueSource(longs = {3150, 6350})
+    void aProbeWhoseRequestsComeOutOfAnOutageAtTheirOwnPaceIsNotLate(long retryMillis) {
+        TestSite site = warning(new TestSite(1), 9);
+        Probe probe = site.probes.getFirst();
+        probe.lanes = 32;
+        probe.queueMillis = retryMillis;
+        site.probes.subList(1, 9).forEach(other -> other.fallSilent(retryMillis - 150));
+        site.run(retryMillis - 150);
+        probe.queueMillis = 0;
+        assertThat(site.run(15_000).probes).allMatch(each -> each.lateWindows().isEmpty());
+    }
+
     private static TestSite warning(TestSite site, int probes) {
         site.start().addProbes(probes, false).forEach(Probe::sendHeadsUps);
         return site.run(12_000);

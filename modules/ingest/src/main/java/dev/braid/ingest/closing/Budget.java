@@ -86,6 +86,9 @@ final class Budget {
         long repaidMillis = Math.clamp(GAIN_FACTOR * (bestLagMillis - lagMillis), 0, spentSinceWorstMillis);
         spentSinceWorstMillis -= repaidMillis;
         bestLagMillis = Math.min(bestLagMillis, lagMillis);
+        // After a cut, TCP sends each request again as long after it was made as the one before, which looks like a
+        // slow clock.
+        if (source.lease.mayHaveBeenKeptOut(from, nowMillis)) leaseMillis = source.lease.longMillis();
         // A backlog that holds no window must not cost its source the lease that it returns to.
         long farMillis = source.awaited ? Math.clamp(waitedMillis - leaseMillis, 0, ownMillis) : 0;
         spend(ownMillis - repaidMillis, farMillis - repaidMillis);

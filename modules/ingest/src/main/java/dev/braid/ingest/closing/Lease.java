@@ -103,11 +103,16 @@ final class Lease {
         if (nowMillis - progress < source.spans.habitualPauseMillis())
             return new Remainder(grace - silentMillis, Rule.GRACE);
         long shortMillis = shortMillis(window);
-        long madeFromAt = now - Math.min(nowMillis - progress, source.stream.failoverGraceMillis());
-        if (declaredMillis > 0 && Math.max(refusedAt, availability.shutOutAt()) < madeFromAt)
+        if (declaredMillis > 0 && !mayHaveBeenKeptOut(progress, nowMillis))
             return new Remainder(shortMillis - silentMillis, shortMillis > grace + 1 ? Rule.FAILOVER : Rule.GRACE);
         long absentMillis = availability.soundMillis(Math.max(startAt, signAt), throughAt);
         return new Remainder(Math.max(shortMillis - silentMillis, longMillis() - absentMillis), Rule.FAILOVER_GRACE);
+    }
+
+    /** Whether the batch that follows some progress was made before requests were last refused or lost, and so has the long lease. */
+    boolean mayHaveBeenKeptOut(long progress, long nowMillis) {
+        long madeFromAt = availability.nowAt() - Math.min(nowMillis - progress, source.stream.failoverGraceMillis());
+        return Math.max(refusedAt, availability.shutOutAt()) >= madeFromAt;
     }
 
     private long shortMillis(long window) {
