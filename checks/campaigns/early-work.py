@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""early-work.py SEED [SECONDS [QUERIES [SITES [ROWS]]]] [calm] [greedy] [jit] [many]: drawn queries over every type, while guesses miss and nodes fail.
+"""early-work.py SEED [SECONDS [QUERIES [SITES [ROWS]]]] [calm] [greedy] [jit] [many] [columns]: drawn queries over every type, while guesses miss and nodes fail.
 
 Probes come at the last moment, die, race overlapping batches and send backlogs. Queries are created and replaced meanwhile. Every window must
 come once and in order, be the same at all consoles, and equal rig/drawn.py's answer over the receipts. `greedy` adds queries and batches that
-fill the heap. `many` gives thousands of small groups. `calm` has no faults of nodes."""
+fill the heap. `many` gives thousands of small groups. `columns` adds columns to the stream. `calm` has no faults of nodes."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
@@ -23,8 +23,23 @@ for name in founding:
 record.apply({name: query for name, query in first.items() if name not in founding})
 
 
+def to_come(r):
+    """Fields that become columns in mid-run."""
+    return {f"z{n}": r.choice([None, r.randrange(100)]) for n in range(8 * ("columns" in sys.argv))}
+
+
+def add_columns():
+    r = random.Random(f"{SEED}/columns")
+    for n in range(8):
+        time.sleep(r.uniform(0.5, 1.5) * SECONDS / 12)
+        need(c.api("sql", f"ALTER STREAM m ADD COLUMN z{n} BIGINT;")[0] == 200, "no column was added")
+        query, z = Query(r), column(f"z{n}", "int")
+        query.aggregates[-1], query.kinds[-1], query.slacks[-1] = Aggregate(f"SUM(z{n})", "int", sum, z, None, 0), "int", 0
+        record.apply({f"with_z{n}": query})
+
+
 def batch_of(r, source, begin, until, rows, wild):
-    return {"source": source, "from": begin, "until": until, "rows": [{"ts": r.randrange(begin, until), **drawn_row(r, wild, 20_000 * ("many" in sys.argv))} for _ in range(rows)]}
+    return {"source": source, "from": begin, "until": until, "rows": [{"ts": r.randrange(begin, until), **drawn_row(r, wild, 20_000 * ("many" in sys.argv)), **to_come(r)} for _ in range(rows)]}
 
 
 def probe(site, habit):
@@ -73,7 +88,7 @@ def be_greedy():
         time.sleep(r.uniform(3, 8))
         at = now()
         for part in range(3):
-            rows = [{**drawn_row(r, 0), "ts": at, "t": str(j) + "y" * 60_000} for j in range(r.choice([3, 20]))]
+            rows = [{**drawn_row(r, 0), **to_come(r), "ts": at, "t": str(j) + "y" * 60_000} for j in range(r.choice([3, 20]))]
             spawn(record.send, site, {"source": f"large-{n}-{part}", "from": at, "until": at + 1, "last": True, "rows": rows}, part)
         time.sleep(r.uniform(8, 15))
         c.api(f"queries/greedy{n}", method="DELETE")
@@ -100,7 +115,7 @@ def fault():
 
 
 threads = [spawn(probe, site, habit) for site in c.at for habit in ["steady", "steady2", "steady3", "tardy", "slow", "dying", "racing"]]
-threads += [spawn(change_queries)] + ([spawn(be_greedy)] if GREEDY else [])
+threads += [spawn(change_queries)] + ([spawn(be_greedy)] if GREEDY else []) + ([spawn(add_columns)] if "columns" in sys.argv else [])
 end = time.time() + SECONDS
 while time.time() < end:
     time.sleep(draw.uniform(4, 10))

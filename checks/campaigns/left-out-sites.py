@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
+"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
 
 Every window must come once and in order, be the same at all consoles, those at lost sites too, and equal the answer over the sites that it says it
 counts. There are drawn queries, tables, a long window, stacked queries and a dashboard's question. With `orders`, an operator also suspends and resumes sites.
-`rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place."""
+`rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place.
+`long` has an outage that outlasts the retention."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
@@ -11,6 +12,7 @@ from rig.wide import WideCluster
 
 numbers = [int(word) for word in sys.argv[1:] if word.isdigit()]
 SEED, SECONDS, QUERIES, SITES = numbers + [1, 200, 10, 5][len(numbers):]
+LONG = "long" in sys.argv
 GAPS = (1, 8) if "rough" in sys.argv else (6, 25)
 draw, LEAVES = random.Random(SEED), "leave_out_after = '2 s'"
 
@@ -96,8 +98,9 @@ first = {"totals": Written("SELECT site, COUNT(*) AS n, SUM(id) AS total FROM sl
          **{f"q{n}": Query(draw, [draw.choice([LEAVES] * 3 + ["leave_out_after = '6 s'"])]) for n in range(QUERIES)}}
 names = ["ams", "nyc", "fra", "chi", *(["lon", "tyo"][::1 if "rough" in sys.argv else -1]), "bom"][:SITES]
 c = WideCluster({site: {"nodes": 3, "consoles": site in names[:3]} for site in names},
-                STREAM.replace(" WITH (failover = '500 ms')", "") + VIEWS + "".join("CREATE " + query.text(name) for name, query in first.items()), heap="320m").form()
-record, out, cut, lock = Recorder(c, 3), set(), set(), threading.Lock()
+                STREAM.replace(" WITH (failover = '500 ms')", "") + VIEWS + "".join("CREATE " + query.text(name) for name, query in first.items()), heap="320m",
+                **({"retention": "90s"} if LONG else {})).form()
+record, out, cut, lock = Recorder(c, 3, replays=not LONG), set(), set(), threading.Lock()
 for name, query in first.items():
     record.adopt(name, query)
 
@@ -148,6 +151,17 @@ def outages(n):
         out.discard(site)
 
 
+def long_outage():
+    """It outlasts the retention, and every node restarts in it."""
+    out.add(site := names[3]), time.sleep(15), set_cut(site, True)
+    time.sleep(130)
+    need(eventually(lambda: out == {site} and (out.update(names) or True), 60, 0.01), "the other faults never paused")
+    say("FAULT all nodes restart")
+    c.stop(), c.start(*c.nodes), time.sleep(35), set_cut(site, False)
+    need(c.ready(*c.nodes), "the cluster did not come back")
+    out.clear()
+
+
 def change_queries():
     r = random.Random(f"{SEED}/changes")
     while time.sleep(r.uniform(5, 20)) or time.time() < end:
@@ -184,7 +198,7 @@ def judge_answers():
 end, answers = time.time() + SECONDS, []
 in_background(lambda: time.time() < end and ask(), 1.5)
 probes = [spawn(record.probe, random.Random(f"{SEED}/{site}/{n}"), site, f"{site}-{n}", 5, 0) for site in names for n in range(2)]
-for thread in [spawn(outages, 0), spawn(outages, 1), spawn(change_queries)]:
+for thread in [spawn(outages, 0), spawn(long_outage) if LONG else spawn(outages, 1), spawn(change_queries)]:
     while thread.join(5) or thread.is_alive():
         record.restart_the_dead()
 time.sleep(20)

@@ -96,7 +96,7 @@ class Recorder:
 
     def finish(self, threads):
         self.is_over, self.ended, last = True, now(), this_window()
-        for name, versions in self.versions.items() if self.replays else []:  # One more console replays each query from its start.
+        for name, versions in list(self.versions.items()) if self.replays else []:  # One more console replays each query from its start.
             others = [node for site in self.c.file["sites"] if site["consoles"] for node in self.c.at[site["name"]] if (name, node) not in self.seen]
             spawn(self.listen, random.choice(others), name, versions[0][1])
         for thread in threads:
