@@ -129,3 +129,9 @@ Halving that means giving up a promise. The cheapest, by our estimate, are a dec
 
 Seed 200 of the simulator cut a site from all its senders for 3 s. TCP then sent each stuck request again 3.15 s after it was made, so one probe's batches came steadily, 3.15 s late. Had it stayed silent, it would have had `failover_grace`.
 But its budget measured that lag against its declared lease of half a second, and was spent in four batches. The budget now goes by the lease that the owed batch really has.
+
+## A drawn probe that can't keep up
+
+`ProbeHabitsTest` fails with seed 9102312, one of about 2,300 fresh ones at 9b04d680, and at a8312d63 too. Its probe has one batch in flight, makes one every 100 ms, and goes back to the failed node with each.
+That costs 79 ms, and the receipt 30 more, so it falls behind by a tenth of the time. After 17 s it is 1.9 s behind and has spent its budget, and three windows are late.
+That is the documented case of a source that keeps going back to a failed node. The test means to draw only probes that keep up, but leaves 20 ms for a receipt. I have not changed it.
