@@ -75,3 +75,52 @@ The README had also lost three cases of late rows and four of waits, whose tests
 
 Deleted test files were judged by their tests' names, and so were `FpingTest`, `FeedsTest`, `SiteNameTest`, `UpgradeTest` and `FunctionProcessesTest`. Not read were the other new tests and models, the planted bugs,
 the other campaigns, most deleted leads, and the product's code. The manual was only searched for the names of deleted things. Scripts that nobody changed were only sampled for whether the new rules break them.
+
+## The second half
+
+Another second reader (a model) read the changes from a8312d63 to d0e2ae5e, with the same question. It too built and ran nothing. Two tests were weaker at first, and 9c6c194b mended both.
+
+| What changed | As strict? |
+| --- | --- |
+| The rig's `ask` takes an answer with `ends_at` for a refusal. | Now yes. At first `report-lacks-waiting-windows` used it, and so would have passed a short answer with a remark, where the manual promises a whole one or none. It now asks by itself. |
+| `DividedStageTest.sumsThatCancelOut…` has a projection. | Now yes. A plain aggregate takes the shared scan, and at first no test compared that one's strain divided and whole. `soDoTheyInASharedScan` does. |
+| `campaigns/snapshots.py` begins an episode only once the agent has receipts. | **The workload is easier,** and was changed after three episodes lost batches in silence. The promise needs a witness, which justifies it. But only [one of the three](high-water-marks.md#stubs-the-last-moments-and-machines-that-keep-their-memory) was shown to have had none. Every snapshot is now taken at the same point of a second. The case `brief` is new. |
+| `probes.yaml` has no probes that declare nothing. | It is off the list of known failures through this, and not through a fix. The lease justifies it, and `probes-undeclared.yaml` keeps the old workload, with 11 s for the windows that those hold. |
+| `held-agents-behind-nginx` writes rows only once its agents are awaited. | Yes. The freeze and the limits are the same, and the agent's 5 s are in the manual. That this was why it once failed is not proved. |
+| `KeepingTest` answers a question up to the present with `ends_at`, and its node is 5 s behind where it was 1 s. | Yes, by a promise that the changelog lists. It has four refused questions where it had one. |
+| `TablesBehindVerdictsTest` and `upgrade-under-load.py` expect a table that late rows can't reach to be refused or stopped. | Yes, by a promise that the changelog lists, so the old forms need no faults any more. Neither replaces the stopped query, which is the upgrade's step. |
+| `DeadlinesTest.norDoesOneFrozenNodeAtEverySite` is no longer expected to fail, and spares the query with a table. | Stricter, on all 27 choices. That query has a test of its own, which is expected to fail. It tries only 9, so it needs all 27 again once it passes. |
+| `TenantNeighboursTest.norAScript…` has 32 turns, where it had 8. | Stricter. Every turn must pass, and it is still expected to fail. |
+| `PacingTest.spreadsAStageOverALargeNodesCores…` was deleted. | Yes, by a promise that the changelog lists. `OverloadTest` holds a declared peak to no late window through a crash. |
+| `PlacementTest` and `LargeNodesTest` give demands in place of weights. | Yes. The assertions are the same. The split that finds too little room now has lighter loads, and a rival in its own region. |
+| `OperationsTest`, `PledgeTest`, and the rigs of `control` and `results` look at epochs, and not at versions. | Yes. The bounds are the same, and each window is held against its own epoch's sites. No test of suspensions was deleted. |
+| The simulator's `ResultCheck` runs its reference once for each epoch. | Yes. It takes the sites from the catalog, as it did for versions, and the epochs leave no window out. |
+| The lab's `ReceiptCheck` wants no missing source for a death at a site that the window leaves out. | Yes. `AnswerCheck` still fails a window that leaves out a site which the scenario doesn't allow. |
+| `saving/shards.py` and the rig flood harder, and wait for buckets to move. | Yes. Shards now stand empty at first, so the old wait would have tested nothing. |
+| `LaneCoderTest` lost its test of relative lanes. | Yes. That coding is gone, and the other property takes the new one. |
+| `KafkaInputTest` checks old times only in the rows that came as JSON. | Yes. Those are all the rows that it had, and the Avro rows must be saved once too. |
+| `TestLoop.schedule` does nothing, where it threw. | Yes, for the one timer that reaches it. But `WorkerTest` can't see that timer end a query's time at work. |
+| `HeadsUpTest` and its campaign allow 5 s, and not 5.5. The closing model's `misleads` looks both ways. A test of `ClosingAcrossRestartsTest` is no longer expected to fail. | Stricter |
+| `.ci/run` tests the simulator in a copy of the tree. | Yes. One pattern includes there and excludes here, so each class runs in one of the two, and the script waits for both. The lint still covers every module. |
+| `RoutineOutageTest`'s storms went from 10 sites to 7, on the same seeds. | It is another workload, in a test that is new in 0.7. Some regions now have one site, and so go whole. [Its journal](routine-outages.md#what-stays-flat) has 160 storms that passed at 10. |
+| `come-and-go.yaml` has 20,000 rows a second, and not 30,000. | It had no faults before, so nothing was eased. No run of it is recorded. |
+| Two planted bugs were moved to the new code. | Yes, they are the same bugs. |
+
+No new test lacks an assertion. Most of `EpochTest`'s are in its rig.
+
+| New case in the guarantees | Do its two histories hold? |
+| --- | --- |
+| No request reaches a node for a whole lease | Yes |
+| One node is cut off from the source, and the other is paused or answers nobody | Now yes. It first said "overloaded". But a busy node has the request, and the promise above that table holds "however busy the nodes are". |
+| Snapshots with no witness | Yes. Its wording is narrower than before, since a spool now keeps marks. |
+
+Two silent losses have no such histories, and so are known issues. Machines can go back with their memory while no sender echoes marks, though the placer has heard of later seals. And a member can crash between hearing a stub and looking it up.
+The README lacked both, and now has them.
+
+**[A second loss](routine-outages.md#a-second-loss)** lets a query go on without a node that has been out of touch since before the window's epoch was decided. From reading `Cutovers.isFencedOff` and `Timeline.hidesFrom`, the argument holds.
+Such a node has an older token, and the fence stops that at the epoch's first window. Its last touch is dated by the latest time that it may be, which errs towards doubt.
+It assumes that a node which learns of the epoch and subscribes is also heard by the placer or its trios, however briefly it is back. The minute's rule assumes that too, but a site that flaps now relies on it within seconds.
+No model, planted bug or test aims at a console site that is back for under a second before a second site is lost. Only drawn storms could meet that.
+
+The added lines were searched for anything that isn't about the project. One benchmark's page compiled into a temporary directory by its path, and two entries cited "a trial user" without saying that it was a model. Those have been changed.
+All changes to existing tests, rigs, scenarios and checks were read. New tests were mostly judged by their assertions. The planted bugs that are new, the benchmarks and nearly all of the product's code were not read.
