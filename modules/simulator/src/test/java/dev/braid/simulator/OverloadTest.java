@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,10 +204,12 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         await(() -> slices() == cluster.topology.nodes().size() / 2, 90);
         world.runFor(Duration.ofSeconds(10));
         assertThat(consoles).noneMatch(Console::isLagging);
-        List<Replica> twins = cluster.catalog().replicas().stream()
+        Supplier<List<Replica>> ofFirstSlice = () -> cluster.catalog().replicas().stream()
                 .filter(replica -> replica.partition().equals(new Partition(costly().id(), 2, "", 0, slices())))
                 .toList();
-        assertThat(twins).hasSize(2);
+        // A move that is under way has a third.
+        await(() -> ofFirstSlice.get().size() == 2, 30);
+        List<Replica> twins = ofFirstSlice.get();
         cluster.heapBytes = 1 << 20;
         for (Replica twin : twins) {
             cluster.machine(twin.node()).kill();

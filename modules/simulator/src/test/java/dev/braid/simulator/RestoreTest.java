@@ -198,7 +198,7 @@ class RestoreTest extends TableScenario {
         startScript(QUERY, PLANNER);
         ObjectNode backup = backup();
         backup.withArray("revoked").add("leaked");
-        for (int query = 0; query < 200; query++)
+        for (int query = 0; query < 500; query++)
             backup.withArray("queries")
                     .addObject()
                     .put("name", "w" + query)
@@ -206,7 +206,7 @@ class RestoreTest extends TableScenario {
                     .put("sql", "CREATE QUERY w" + query + " AS SELECT ts FROM measurements WHERE rtt_us = 1");
         JsonNode answer = restore(backup);
         assertThat(answer.get("result").asText()).startsWith("Restored w0, w1");
-        assertThat(answer.get("problems").toString()).contains("w199 was not restored");
+        assertThat(answer.get("problems").toString()).contains("w499 was not restored");
         assertThat(cluster.catalog().revokedTokens()).containsExactly("leaked");
     }
 

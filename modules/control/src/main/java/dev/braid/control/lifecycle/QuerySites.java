@@ -435,7 +435,7 @@ public final class QuerySites {
         for (Trio trio : state.topology().trios()) {
             long before = Lag.sealedBefore(view, trio);
             Seal last = lastSeals.get(trio.name());
-            if (before > state.catalog().firstInput() && Lag.sealsOnTime(view, trio)) begun.add(trio.name());
+            if (before > state.catalog().firstInput()) begun.add(trio.name());
             // The first report doesn't tell when that window was sealed.
             if (before > 0 && (last == null || before > last.before() || Lag.awaitsALease(view, trio)))
                 lastSeals.put(trio.name(), new Seal(before, last == null ? 0 : view.millis()));
