@@ -88,7 +88,32 @@ One run each, at 5af658a4, on a machine that ran nothing else. The engine is che
 | | 903 | **Failed** while the host withheld much of the CPU, and the lab lagged by 521 ms. No window was on time, the worst took 75 s, and none came in the last two phases, though only 8.7 cores were then in use. The report counted 3 as lost, which may be exports that timed out. The logs are gone. |
 
 An earlier run, in which other work left the 21 nodes 3.4 cores, also stopped delivering and counted 3 as lost. There the three were one trio's answers of 503, for a window that it had not sealed.
-**Neither stall has been traced.** A starved cluster that doesn't come back is the first thing to look at.
+
+## Does a starved cluster come back?
+
+It did in every small run, if the lab's probes went on sending. **The lab drops its probes `drain` seconds after the input's end, and only then asks for exports.** If they still have batches, a trio's sources all fall silent with no `last`.
+That is an outage, so the trio waits for `outage_grace`, and each of its three members answers 503. The report called those three answers lost. [It had misled us before](checker-runs.md), so failed exports are now counted apart. They still fail the run.
+The earlier run fits: 8,616 batches had no receipt when it ended, and its CPU never came back.
+
+Six nodes at two sites ran 15 queries, with seed 903. `taskset` moved them to one core and back, with the lab unless it says otherwise. Other work filled the machine. The new build is e32904ed, and each row is one run.
+
+| Probes; rows a second | Starved for | Build | Worst delay, s | The last late window came, s after the spell | Exported batches, all right |
+| --- | --- | --- | --- | --- | --- |
+| 300; 90,000 | 30 s | a8312d63 | 45 | 39 | 42,687 |
+| | | New | 44 | 41 | 42,687 |
+| | 75 s, with a crash | New | 71 | 23 | 36,408 |
+| | | New | 68 | 20 | 36,408 |
+| 1,800; 300,000 | 60 s, with a crash | New | 70 | 48 | 171,063 |
+| 3,500; 350,000 | 70 s, nodes only, with a crash | a8312d63 | 104 | 72 | 332,922 |
+| | | New | 97 | 64 | 332,922 |
+
+No window was missing, and none of those compared was wrong. In all but the first two runs the input ended during the recovery, which shortened it. So nothing points to the changes in closing since a8312d63.
+
+Then we starved 400 probes until the lab had dropped them, with 1,608 batches in flight, and paused the lab so that the cluster lived on. No window came though the spell was over, and `why-stale` named `outage_grace`.
+The trio gave up on its sources 301.0 s after the waiting window's end, and the queries were live once the last such window had passed. The exports then had 2,524 batches and lacked none. One timed out, probably across the pause. That run had no window that DuckDB could check.
+
+**Seed 903 of the full scenario is not wholly explained.** Phases go by a window's own time, so "none in the last two phases" doesn't say when deliveries stopped. But a worst delay of 75 s puts the last one at least 30 s before the probes were dropped.
+The small runs had gaps of up to 54 s, but only while they were starved. Whether that run still was, we can't tell, and it was not repeated at full size.
 
 ## What was not shown
 

@@ -75,6 +75,33 @@ class ClientsTest {
     }
 
     @Test
+    void aRefusedExportFailsTheRunAndIsNoLoss() throws Exception {
+        serve(
+                exchange -> {
+                    if (exchange.getRequestMethod().equals("GET")) reply(exchange, 503, "not sealed");
+                    else {
+                        int saved = LabFiles.MAPPER
+                                .readTree(exchange.getRequestBody())
+                                .path("rows")
+                                .size();
+                        reply(exchange, 200, "{\"saved\": " + saved + ", \"late_windows\": [], \"open_from\": 7}");
+                    }
+                },
+                "drain=1");
+
+        try (var load = new Load(plan, Hosts.LOOPBACK, clock, TOKENS)) {
+            assertThat(load.finish().findings())
+                    .filteredOn(finding -> finding.promise() != Promise.RECEIPT)
+                    .singleElement()
+                    .satisfies(finding -> {
+                        assertThat(finding.promise()).isEqualTo(Promise.EXPORT);
+                        assertThat(finding.promise().dependsOnSpeed()).isFalse();
+                        assertThat(finding.examples().getFirst()).contains("503 not sealed");
+                    });
+        }
+    }
+
+    @Test
     void consolesResumeAndRecordRepeatsAndDifferentAnswers() throws Exception {
         var answers = new AtomicInteger();
         serve(exchange -> {
@@ -100,14 +127,14 @@ class ClientsTest {
                 .formatted(clock.firstWindow(), score);
     }
 
-    private void serve(HttpHandler handler) throws IOException {
+    private void serve(HttpHandler handler, String... settings) throws IOException {
         node = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0, "/", handler);
         node.start();
         String yaml = """
                 {seed: 1, warm_up: 0, duration: 1, cluster: {sites: 1, nodes_per_site: 1}, routes: {feeds: 0},
                  probes: {count: 1, rows_per_second: 40, resend_pct: 0}, consoles: {count: 1, queries_each: 1}}
                 """;
-        Scenario scenario = ScenarioFile.parse(yaml, List.of());
+        Scenario scenario = ScenarioFile.parse(yaml, List.of(settings));
         plan = PlanBuilder.of(scenario, Hosts.thisMachine(), node.getAddress().getPort(), false);
         clock = Clock.of(scenario, System.currentTimeMillis() / 1000 + 1);
     }

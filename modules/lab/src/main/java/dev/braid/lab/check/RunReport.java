@@ -102,13 +102,14 @@ public record RunReport(
         }
         Delays main = mainDelays();
         out.printf(
-                "Checked   %,d answers against DuckDB and %,d exported batches: %d wrong, %d missing, %d repeated, %d lost%n",
+                "Checked   %,d answers against DuckDB and %,d exported batches: %d wrong, %d missing, %d repeated, %d lost, %d exports failed%n",
                 comparedAnswers,
                 exportedBatches,
                 count(Promise.EXACT),
                 count(Promise.NO_GAP),
                 count(Promise.NO_REPEAT),
-                count(Promise.SAVED));
+                count(Promise.SAVED),
+                count(Promise.EXPORT));
         out.printf(
                 "Delay     of %s: %.2f%% on time, p50 %d ms, p99 %d ms%s%n",
                 mainQuery,

@@ -73,7 +73,7 @@ final class ExportSampler {
                     if (atNode.isPresent()) answering++;
                 }
                 if (answering == 0)
-                    findings.add(Promise.SAVED, "no node exports " + any.site().name());
+                    findings.add(Promise.EXPORT, "no node exports " + any.site().name());
             }
         }
         return found;
@@ -140,7 +140,7 @@ final class ExportSampler {
                 trouble = e.toString();
             }
             if (System.currentTimeMillis() > deadlineMillis) {
-                findings.add(Promise.SAVED, node.name() + " does not export window " + first + ": " + trouble);
+                findings.add(Promise.EXPORT, node.name() + " does not export window " + first + ": " + trouble);
                 break;
             }
             Thread.sleep(300);

@@ -8,6 +8,7 @@ public enum Promise {
     NO_FALSE_ALARM("late and stale never come before the deadline", false),
     RECEIPT("every batch gets a true receipt, and the same one again", false),
     SAVED("every acknowledged batch is exported once, as sent", false),
+    EXPORT("every export is answered", false),
     NODES("nodes get ready, and never exit by themselves", false),
     STEPS("the scenario's steps do what it expects", false),
     HEAP("no live heap grows past the limit", false),
