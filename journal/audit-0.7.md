@@ -26,24 +26,32 @@ The machine was very busy, so no run says anything about deadlines. Each window 
 | `early-work.py 3 200 60 3 120 jit` | 5af658a4 | 17,176 | 13 faults, 30 orders to slice, 26,995 late rows; 9,348 hits, 9,224 misses |
 | `early-work.py 6 110 30 2 150 greedy many` | b29ca027 | 4,786 | 5 faults, paused queries, a median delay of 11 s |
 | `early-work.py 5 110 40 2 500 jit many` | b29ca027 | 5,140 | 8 faults, a million rows; 13,224 hits, 8,288 misses |
+| `early-work.py 7 100 24 2 25 columns` | a693cdee | 6,454 | 6 faults; columns added in mid-run |
+| `early-work.py 8 170 48 2 30 greedy` | 9b04d680 | 9,644 | 13 faults, paused queries; 7,979 hits, 5,730 misses, five guesses failed |
 | `left-out-sites.py`, seeds 1 to 4, with 4 to 6 sites | 5af658a4, and just before it | 23,063 | 56 outages and other faults, nine of them placers' deaths; 8,550 windows left a site out |
 | `left-out-sites.py`, seeds 5 and 6, `rough` | b29ca027 | 7,724 | 39 of those; 4,093 windows left a site out |
+| `left-out-sites.py 9 240 5 5 rough long` | a693cdee | 3,963 | An outage of twice the retention, in which every node restarted. It exits with 1: see below. |
+| `left-out-sites.py`, seed 10, and 11 with `lonely orders` | 9b04d680 | 9,348 | 26 faults; regions lost their only site |
 | `used-upgrade.py`, from 0.6 | 5af658a4 | All | A suspended site, a replacement under way, an emptied disk |
 | `drawn-upgrade.py`, from 0.6 | b29ca027 | 11,759 | Drawn aggregates in panes whose input had expired |
 
-None had a wrong window, a gap, a repeat, a difference between consoles or a node that ended by itself. The scripts grew between these runs, so a seed now draws other faults.
-During the outages 388 dashboard's questions were answered, 126 of them with `ends_at`, and each equalled the consoles' windows. Twelve got no reply, from nodes that may have been down.
+None had a wrong window, a silent gap, a repeat, a difference between consoles or a node that ended by itself. The scripts grew between these runs, so a seed now draws other faults.
+During the outages 532 dashboard's questions were answered, 170 of them with `ends_at`, and each equalled the consoles' windows. One got 503, and 34 got no reply, from nodes that may have been down.
 
 ## Finds
 
-Both are in the agent's remote write, and need no fault. OTLP shares the code.
+Both are in the agent's remote write, and need no fault. OTLP shares the code. 9c6c194b fixes them, and both scripts hold after it.
 
 - [Samples of one series lose their order](../checks/regressions/connectors/pushed-samples-lose-their-order.md), so `LATEST` gives a counter's oldest value.
 - [A NaN or an infinity gets 204, and is not saved](../checks/regressions/connectors/pushed-infinities-vanish.md).
 
+One more thing is within the guarantees, but may surprise. In seed 9 a query waited three minutes for a site, with a retention of 90 s. A console's site lost power for 3 s just after the site's return,
+and that console then got 410 for the first 35 of the held windows, though the other two had them. `VersionResults` means to give consoles a minute for such a rush. Whether a restart forfeits that minute was not looked into, and the run was not repeated.
+
 ## What gave no verdict, or was not reached
 
-- 760 windows were not judged: results that were cut short, a reader's first windows, and tables or waiting queries for which a late row leaves the answer open. Consoles' copies of them were still compared.
+- 1,220 windows were not judged: results that were cut short, a reader's first windows, and tables or waiting queries for which a late row leaves the answer open. Consoles' copies of them were still compared.
+- The first try of `early-work.py 7` ended on a race in the script, before it had judged anything.
 - Seeds 7 and 8 of `left-out-sites.py` were stopped to free the machine.
 - A `partial` window may begin its look-back at any second. Averages may be off by a part in 10^12, and variances by one in 10^9.
-- Not checked: deadlines, `late`, `stale` and `missing_sources`; shards, combiners and regional feeds; joins and `SESSION` among the drawn queries; power loss with unsynced writes; outages longer than the retention; OTLP on the wire, and Avro.
+- Not checked: deadlines, `late`, `stale` and `missing_sources`; shards, combiners and regional feeds; joins and `SESSION` among the drawn queries; power loss with unsynced writes; OTLP on the wire, and Avro.

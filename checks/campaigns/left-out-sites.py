@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
+"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long] [lonely]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
 
 Every window must come once and in order, be the same at all consoles, those at lost sites too, and equal the answer over the sites that it says it
 counts. There are drawn queries, tables, a long window, stacked queries and a dashboard's question. With `orders`, an operator also suspends and resumes sites.
 `rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place.
-`long` has an outage that outlasts the retention."""
+`long` has an outage that outlasts the retention. With `lonely`, three regions have one site each."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
@@ -60,6 +60,14 @@ def looked_up(record, event, sites):
         return by_site((row["site"], rows[row["n"]]["k"] or 0) for site in sites for row in record.rows.get((site, event["window"]), []) if row["n"] in rows)
 
 
+def seen_before(record, event, sites):
+    """A join that each region finishes, with its own table."""
+    w, late = event["window"], before(record.late, event["window"], sites)
+    if all(row["receipt"] // 1000 < w for row in late):
+        known = {(row["region"], row["n"] or 0) for row in before(record.rows, w, sites) + late}
+        return by_site((row["region"], int((row["region"], row["n"]) in known)) for site in sites for row in record.rows.get((site, w), []))
+
+
 def summed_table(record, event, sites):
     if not before(record.late, event["window"], sites):
         counts = collections.Counter((row["ts"] // 1000, row["n"] or 0) for row in before(record.rows, event["window"], sites))
@@ -88,15 +96,19 @@ def reader_of(name, seconds):
 
 LATEST = "LATEST(TABLE slim, DESCRIPTOR(ts), DESCRIPTOR(id))"
 VIEWS = """CREATE VIEW slim AS SELECT ts, COALESCE(n, 0) AS id, site, COALESCE(k, 0) AS v FROM m;
+CREATE VIEW placed AS SELECT ts, region, COALESCE(n, 0) AS id FROM m;
 CREATE VIEW sums AS SELECT THIS_SECOND() AS ts, id, COUNT(*) AS v FROM slim GROUP BY id;\n"""
 first = {"totals": Written("SELECT site, COUNT(*) AS n, SUM(id) AS total FROM slim GROUP BY site", totals),
          "newest": Written(f"SELECT site, COUNT(*) AS n, SUM(v) AS total FROM {LATEST} GROUP BY site", table),
          "looked_up": Written(f"SELECT m.site, COUNT(*) AS n, SUM(l.v) AS total FROM m JOIN {LATEST} l ON l.id = m.n GROUP BY m.site", looked_up),
+         "seen_before": Written("SELECT m.region, COUNT(*) AS n, COUNT(l.id) AS known FROM m LEFT JOIN LATEST(TABLE placed, DESCRIPTOR(ts), DESCRIPTOR(region, id)) l"
+                                " ON l.region = m.region AND l.id = m.n GROUP BY m.region", seen_before),
          "summed": Written("SELECT COUNT(*) AS n, SUM(v) AS total FROM LATEST(TABLE sums, DESCRIPTOR(ts), DESCRIPTOR(id))", summed_table),
          "hours": Written("SELECT site, COUNT(*) AS n, SUM(id) AS total FROM HOP(TABLE slim, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR) GROUP BY site, window_end", hours),
          "reader": reader_of("totals", 4), "second_reader": reader_of("reader", 2), "waits": Query(draw),
          **{f"q{n}": Query(draw, [draw.choice([LEAVES] * 3 + ["leave_out_after = '6 s'"])]) for n in range(QUERIES)}}
 names = ["ams", "nyc", "fra", "chi", *(["lon", "tyo"][::1 if "rough" in sys.argv else -1]), "bom"][:SITES]
+names = ["ams", "nyc", "fra", "tyo", "los"] if "lonely" in sys.argv else names
 c = WideCluster({site: {"nodes": 3, "consoles": site in names[:3]} for site in names},
                 STREAM.replace(" WITH (failover = '500 ms')", "") + VIEWS + "".join("CREATE " + query.text(name) for name, query in first.items()), heap="320m",
                 **({"retention": "90s"} if LONG else {})).form()
