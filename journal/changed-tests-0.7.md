@@ -124,3 +124,12 @@ No model, planted bug or test aims at a console site that is back for under a se
 
 The added lines were searched for anything that isn't about the project. One benchmark's page compiled into a temporary directory by its path, and two entries cited "a trial user" without saying that it was a model. Those have been changed.
 All changes to existing tests, rigs, scenarios and checks were read. New tests were mostly judged by their assertions. The planted bugs that are new, the benchmarks and nearly all of the product's code were not read.
+
+## Two tests that the whole suite failed
+
+Another reader (a model) judged these, also by reading.
+
+| What changed | As strict? |
+| --- | --- |
+| `OverloadTest.aSliceThatIsPausedOnBoth…` waits for a move to end before it kills the slice's two replicas. | About the fault, yes. It now lets a third replica pass for 30 s before. The test also failed in 2 of 8 other seeds at 856d7dc1, where a move for a gain took the paused replica to a tiny heap. That is not mended. |
+| `RestoreTest.queriesPastTheLimit…` follows the limit of 500. | Yes, and it now pins the limit. |

@@ -71,7 +71,7 @@ A run of 250 sites and 50 queries had not got through its first outage after 14 
 ## Wrong guesses
 
 - **A report's age is not silence.** At first several sound sites were left out as the cluster formed: their last reports were 2 s old. A site that reports is now judged as of its report.
-- **A cluster forms before its sites run.** On 15 real nodes and an overloaded machine, four of five sites were left out from the first window on. In a cluster's first minute, a site that has not yet been on time is now waited for.
+- **A cluster forms before its sites run.** On 15 real nodes and an overloaded machine, four of five sites were left out from the first window on. In a cluster's first minute, a site that has yet to seal a window is now waited for. The first rule was "has yet to be on time", and `HandoverTest` then waited for a site that had run and was lost.
 - **I meant to keep a new version for a region that loses its last site,** since its stage has nothing to read. The script that fills the catalog suspends just such a site. Its replicas now leave with the last epoch that needs them.
   A region's stage can exist only because of a site whose rows never reach it, so that counts for the variant's name too.
 - **Pledges first bound a node for a whole version.** `PledgeTest` showed that a suspended site's lone node then passed on nothing until the old epoch folded. They now go by variant.

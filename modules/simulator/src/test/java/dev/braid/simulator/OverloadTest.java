@@ -209,6 +209,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
                 .toList();
         // A move that is under way has a third.
         await(() -> ofFirstSlice.get().size() == 2, 30);
+        assertThat(consoles).noneMatch(Console::isLagging);
         List<Replica> twins = ofFirstSlice.get();
         cluster.heapBytes = 1 << 20;
         for (Replica twin : twins) {

@@ -206,7 +206,9 @@ class RestoreTest extends TableScenario {
                     .put("sql", "CREATE QUERY w" + query + " AS SELECT ts FROM measurements WHERE rtt_us = 1");
         JsonNode answer = restore(backup);
         assertThat(answer.get("result").asText()).startsWith("Restored w0, w1");
-        assertThat(answer.get("problems").toString()).contains("w499 was not restored");
+        assertThat(answer.get("problems").toString())
+                .contains("w499 was not restored")
+                .doesNotContain("w498");
         assertThat(cluster.catalog().revokedTokens()).containsExactly("leaked");
     }
 

@@ -405,11 +405,14 @@ public final class QuerySites {
         return Lag.sealsWithinGrace(view, state.catalog(), trio);
     }
 
+    private boolean isForming(ClusterState state) {
+        return Windows.of(view.millis()) < state.catalog().firstInput() + FORMING_WINDOWS;
+    }
+
     /** A trio that is sealing its backlog is late, but not silent, and so is one that waits for a lease. A new one owes nothing until its first window has ended. */
     private long silentMillis(ClusterState state, Trio trio) {
         long silent = Lag.silentMillis(view, trio);
-        boolean isForming = Windows.of(view.millis()) < state.catalog().firstInput() + FORMING_WINDOWS;
-        if ((isForming && !begun.contains(trio.name())) || Lag.awaitsALease(view, trio)) return 0;
+        if ((isForming(state) && !begun.contains(trio.name())) || Lag.awaitsALease(view, trio)) return 0;
         if (lastSeals.get(trio.name()) instanceof Seal seal)
             silent = Math.min(silent, view.millis() - seal.seenMillis());
         if (view.isOutOfReach(state.topology().site(trio.site())))
@@ -435,10 +438,10 @@ public final class QuerySites {
         for (Trio trio : state.topology().trios()) {
             long before = Lag.sealedBefore(view, trio);
             Seal last = lastSeals.get(trio.name());
-            if (before > state.catalog().firstInput()) begun.add(trio.name());
-            // The first report doesn't tell when that window was sealed.
+            boolean hasJustBegun = before > state.catalog().firstInput() && begun.add(trio.name()) && isForming(state);
+            // The first report doesn't tell when that window was sealed, but a late starter may be sealing its backlog.
             if (before > 0 && (last == null || before > last.before() || Lag.awaitsALease(view, trio)))
-                lastSeals.put(trio.name(), new Seal(before, last == null ? 0 : view.millis()));
+                lastSeals.put(trio.name(), new Seal(before, last == null && !hasJustBegun ? 0 : view.millis()));
         }
     }
 }
