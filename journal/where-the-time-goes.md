@@ -1,5 +1,7 @@
 # Where the time goes
 
+390 one-core machines held 9.5 million rows a second in [the first run](#the-first-table). [After the big changes](#after-the-big-changes) they keep up with 19.8 million, but a busy console site makes 4 to 6% of the windows late.
+
 ## The question
 
 On 390 one-core machines with 50 queries and 5 million prefixes, where does a window's time go, how far is that from the hardware's limit, and what saturates first on the way to 20 million rows a second?
@@ -152,3 +154,95 @@ We take the cause to be heads-ups and hedges: once its own burst takes 100 ms, e
 With one scan for all jobs, smaller frames, work before the seal, a declared peak and the two changes above, do the same 390 machines hold 20 million rows a second, also through a cut and a power loss?
 A rehearsal on 66 nodes, with the same load for each, held: the slowest query's p99 was 917 ms, and the busiest machine was 52% busy. But it had a quarter of the slices for each trio to feed, and no faults.
 So the scenario now declares its peak, and stays at 20 million for 105 s, where the first run stayed for 35.
+
+## After the big changes
+
+The same scenario and size at 89223b6a, once. **It keeps up with 19.8 million rows a second, where it broke at 12. But it misses the target:** over the whole run `anomalies` was 96.2% on time and the heaviest queries 94.2%, where 99.9% is asked.
+All changes were measured together, and on other machines than the first run's, so this gives no change its own gain.
+
+The first try gave no window. London's second node stood still for seconds again and again, its new trio never sealed, and the load had begun. We stopped it, swapped out 19 nodes' machines and 5 load machines that were slow or often withheld, and began again.
+So these machines were chosen, and the first run's were not. Their fixed loop still took from 0.6 to 1.9 times the median's time. Clocks drifted by -47 to 15 ms. The lab lagged by at most 385 ms.
+
+| Seconds | Million rows/s | What went on | `anomalies`: on time | p50, ms | p99 | Slowest query's p99 | Receipts: p50 | p99 | Cores | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 30 | 2.8 | | 100% | 701 | 1,635 | **2,279** | 50 | 191 | 46 | 197 |
+| 90 to 128 | 9.5 | | 100% | 670 | 1,568 | 1,733 | 56 | 185 | 52 | 245 |
+| 128 to 158 | 9.5 | No fault, but a trio of New York filled | **90%** | 708 | 3,827 | **5,239** | 56 | 381 | 55 | 324 |
+| 158 to 193 | 9.5 | The ocean cut | 100% | 658 | 1,558 | 1,558 | 55 | 165 | 52 | 330 |
+| 197 to 232 | 9.5 | The power loss | 100% | 669 | 1,104 | 1,457 | 57 | 199 | 50 | 263 |
+| 237 to 277 | 9.5 | A pause of 30 s, of a node that began with a region replica | 100% | 639 | 773 | 1,094 | 56 | 169 | 51 | 300 |
+| 280 to 315 | 11.9 | | 100% | 622 | 769 | 957 | 57 | 160 | 52 | 319 |
+| 315 to 350 | 14.9 | | 100% | 628 | 846 | 1,157 | 59 | 175 | 57 | 330 |
+| 350 to 387 | 19.8 | No fault | 100% | 678 | 913 | 1,312 | 65 | 207 | 70 | 411 |
+| 387 to 422 | 19.8 | The ocean cut, until 412 s. That trio filled at 418. | **91%** | 711 | 3,283 | **4,311** | 66 | 239 | 70 | 482 |
+| 422 to 455 | 19.8 | The power loss, in Amsterdam. Frankfurt filled too. | **63%** | 1,458 | 3,771 | **4,823** | 68 | 623 | 76 | 537 |
+
+No window was missing or repeated, all consoles agreed, and 456,423 exported batches were right. 100 answers equalled DuckDB's: all 50 queries in one window of the cut and one of the power loss, at 19.8 million. `lab check` fails the run only for its late windows.
+No stage was split. The largest node had 1.6 GiB, where it had 3.3. The declared slices cost 12 more cores at the lowest step. Receipts are 8 ms slower at 9.5 million, and we don't know why.
+
+### The second table
+
+At 19.8 million rows a second, from 350 to 387 s.
+
+| | `anomalies` | `q1` |
+| --- | --- | --- |
+| The median window, at its slowest console | **775** | **973** |
+| The worst window | 990 | 1,343 |
+| The hardware's limit: 150 of distance, 10 for the last batches, and 0.8 for a sync | **161** | **161** |
+| The limit in the 27 of 37 windows that wait out a silent probe | 650 | 650 |
+| The median window at 9.5 million, and in the first run | 783 and 835 | 882 and 1,036 |
+
+That is 4.8 and 6.0 times the hardware's limit, and 1.2 and 1.5 times what the promise to probes allows. A receipt took 65 ms, and the slowest 1% over 207.
+
+`anomalies`:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Last batch in | 390 | 49 | 92 | 334 | other programs 14%, loop 11%, queries 3% | 13% | 2% | 9% | probes 46% | more work 51%, slower machine 24%, waiting for probes 24% |
+| Seal | 390 | 68 | 139 | 554 | loop 18%, queries 14%, other programs 12% | 13% | 10% | 10% | mates 19% | fault: a silent probe 65%, waiting for others 27% |
+| Site stage | 259 | 104 | 219 | 674 | queries 43%, loop 16%, other programs 12%, JVM 3% | 14% | 1% | 11% |  | waiting for others 54%, more work 43% |
+| Network to region | 82 | 281 | 556 | 575 | queries 11%, loop 11%, other programs 10% | 10% | 1% | 9% | slower senders 42%, pacing and queues 3% | waiting for others 70%, more work 16% |
+| Region stage | 82 | 324 | 559 | 664 | queries 53%, loop 10%, other programs 10% | 9% | 2% | 10% | other input 3% | waiting for others 68%, more work 30% |
+| Network to final | 19 | 645 | 717 | 725 | loop 12%, other programs 12% | 11% | 3% | 10% | slower senders 28%, distance 18% | waiting for distance 62%, more work 30% |
+| Final stage | 19 | 645 | 723 | 726 | loop 23%, other programs 18%, queries 15% | 18% | 3% | 15% | other input 6% | waiting for others 86%, more work 14% |
+| Network to console nodes | 65 | 644 | 713 | 751 | loop 13%, other programs 12%, queries 3% | 12% | 2% | 8% | slower senders 37%, pacing and queues 12% | waiting for others 62%, more work 19%, slower machine 16% |
+| Written to consoles | 65 | 653 | 718 | 773 | other programs 26%, loop 18% | 40% | 1% | 12% |  | waiting for others 100% |
+| At consoles | 2,400 | 668 | 732 | 775 |  |  |  |  |  |  |
+
+`q1`, from its site stage on:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Site stage | 261 | 125 | 246 | 738 | queries 43%, loop 16%, other programs 12% | 13% | 1% | 11% |  | more work 51%, waiting for others 43% |
+| Network to region | 82 | 345 | 566 | 584 | queries 16%, loop 10%, other programs 9% | 10% | 1% | 9% | slower senders 38%, pacing and queues 4% | waiting for others 76%, waiting for pacing and queues 11% |
+| Region stage | 82 | 396 | 572 | 763 | queries 61%, loop 9%, other programs 8% | 8% | 1% | 9% |  | waiting for others 43%, more work 41%, slower machine 16% |
+| Network to global | 17 | 712 | 843 | 854 | queries 15%, other programs 13%, loop 12% | 12% | 2% | 12% | slower senders 17%, distance 10%, pacing and queues 6% | waiting for others 41%, waiting for pacing and queues 27%, more work 27% |
+| Global stage | 17 | 748 | 896 | 934 | queries 59%, other programs 10%, loop 9% | 10% | 2% | 9% |  | waiting for others 73%, more work 27% |
+| Network to final | 18 | 910 | 973 | 985 | loop 11%, queries 11%, other programs 10% | 10% | 3% | 8% | slower senders 23%, distance 22% | waiting for distance 49%, more work 27%, waiting for others 16% |
+| Final stage | 18 | 911 | 974 | 986 | queries 32%, loop 25%, other programs 14% | 11% | 5% | 8% | other input 3% | waiting for others 92% |
+| Network to console nodes | 60 | 912 | 968 | 986 | loop 11%, queries 10%, other programs 9% | 10% | 3% | 8% | slower senders 36%, pacing and queues 12% | waiting for others 68%, more work 24% |
+| Written to consoles | 60 | 913 | 968 | 986 | loop 29%, queries 19%, other programs 12% | 19% | 4% | 15% |  | waiting for others 100% |
+| At consoles | 98 | 914 | 970 | 973 |  |  |  |  |  |  |
+
+| What the slowest console waited for, mean ms | `anomalies` | `q1` | `anomalies` in the power loss |
+| --- | --- | --- | --- |
+| The last batch | 131 | 159 | 373 |
+| A silent probe | 293 | 171 | 119 |
+| Any other seal | 36 | 49 | 324 |
+| Site stage | 38 | 80 | 754 |
+| Region stage | 32 | 95 | 55 |
+| Global and final stages | 3 | 66 | 5 |
+| Distance | 136 | 190 | 101 |
+| Frames, beyond the distance | 68 | 187 | 151 |
+| Writing to consoles | 37 | 6 | 24 |
+
+### What stands in the way
+
+- **`grace`.** Seven windows in ten wait 500 ms for some probe among 19,200. So twice the hardware's limit, 322 ms, needs another promise to probes, and no faster code.
+- **A console site's trio still tips over.** The worst windows of all three late spells began at New York's third trio or at Frankfurt, and none at the site that lost power. Those nodes went from 52 to 71% busy to 90 to 100% for about ten seconds.
+  Queries were then 12 to 16 points of their core, the loop about 20, packets 30 to 39, and 15 to 26 were withheld. We suspect heads-ups and hedges, which add requests just when receipts are slow, and did not count them. The median machine was 41% busy.
+  The next things to try are to keep consoles off a trio's nodes, and to send a console's queries on one stream, so that they share their statuses.
+- **`q1`'s global stage.** Some of its slices ran in Oceania, which makes up to 300 ms of distance. Its input also took 125 ms beyond the distance, and up to 540.
+- `status` still lists a shared job that is behind once for each of its queries. In the first try that was 50 problems, and none of them named the trio that had never sealed.
+
+We did not run 1,000 machines, capped detours, or a replica that catches up over a narrow link.
