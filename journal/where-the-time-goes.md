@@ -246,3 +246,15 @@ That is 4.8 and 6.0 times the hardware's limit, and 1.2 and 1.5 times what the p
 - `status` still lists a shared job that is behind once for each of its queries. In the first try that was 50 problems, and none of them named the trio that had never sealed.
 
 We did not run 1,000 machines, capped detours, or a replica that catches up over a narrow link.
+
+## `heavy.yaml` on one machine
+
+Release 0.6 and 8a7f06b0 took turns on 32 cores, with 1.19 million rows a second. All 300 answers equalled DuckDB's.
+
+| Seed | Cores, 0.6 | Cores, now | p99 of `anomalies`, 0.6 | Now |
+| --- | --- | --- | --- | --- |
+| 701 | 6.52 | 2.54 | 1,090 ms | 667 ms |
+| 702 | 5.08 | 3.95 | 786 ms | 717 ms |
+| 703 | 11.43 | 8.78 | 992 ms | 3,949 ms, and 66% on time |
+
+The machine was uneven: 0.6's own cost varied by over twice, and in the last run the lab itself lagged by a second. So the ratio is 39 to 78%, against a target of 40. The best run is 2.1 µs a row, against 1.6.
