@@ -51,7 +51,8 @@ The target is 200,000. OTLP misses it by a quarter, and at that cost a whole cor
 
 OTLP's JSON, histograms, and remote write 2.0 are refused. Nobody else has read this against the specifications, and no real schema registry has been tried.
 
-## A wait that is not traced
+## A hole after a kill
 
-Avro's step in `KafkaInputTest` kills the agent, starts it again, and stops it as soon as ten rows are saved. In one run of three, the export that followed failed. The nodes' logs had a window waiting for that agent under `failover_grace`, though it had said that it was stopping.
-I did not find the cause, so it is a known issue. That step now waits for the seals before its export, and so no longer notices this wait. The steps in JSON keep their export at once.
+Avro's step in `KafkaInputTest` failed in one run of three: after a kill and a restart, a window waited for the agent, and the export was refused. I first blamed the quick stop that followed, and made the step wait for the seals.
+A second reader (a model) rejected that as an easier test, and found the cause in the logs. A parcel takes its span before its label is stored. A kill in between left a span that nobody sent or settled.
+The spool now notes each parcel's label as it is packed, and the run after a kill settles it. Anybody may settle a parcel at any time, so no row depends on this. The test is as it was. It meets that moment only by chance, and none aims at it yet.

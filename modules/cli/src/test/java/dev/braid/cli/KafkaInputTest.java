@@ -153,11 +153,8 @@ class KafkaInputTest {
             agent.waitFor();
 
             int inJson = rows;
-            assertThat(saved(inJson))
-                    .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
-
             readAvroThroughAKill();
-            awaitSeals();
+
             assertThat(saved(inJson))
                     .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
         }
@@ -221,13 +218,6 @@ class KafkaInputTest {
             while (ends[0] < records) produce(0, 1);
         }
         new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
-    }
-
-    /** A site can go on waiting for an agent that is stopped just after a restart, which the README lists. */
-    private void awaitSeals() throws Exception {
-        String window = Long.toString(System.currentTimeMillis() / 1000);
-        ProcessBuilder export = site.braid("export", "measurements", "one.jsonl", "--from=" + window, "--to=" + window);
-        while (start(export, "export").waitFor() != 0) Thread.sleep(1000);
     }
 
     private List<Integer> saved(int inJson) throws Exception {

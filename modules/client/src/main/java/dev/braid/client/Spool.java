@@ -1,9 +1,12 @@
 package dev.braid.client;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedInputStream;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -24,12 +27,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
 class Spool implements AutoCloseable {
     private static final String COLUMNS = "columns";
     private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
+    private static final String PACKED = "packed";
+    private static final ObjectMapper JSON = new ObjectMapper();
     private static final String SINGLE = ".batch";
 
     /** Relayed batches and then the writer's own, each after its length. They go in one request. */
@@ -231,6 +237,19 @@ class Spool implements AutoCloseable {
                 .putLong(until)
                 .put((byte) (last ? 1 : 0))
                 .array());
+    }
+
+    void notePacked(Parcel.Label label) throws IOException {
+        Files.write(directory.resolve(PACKED), JSON.writeValueAsBytes(label));
+    }
+
+    /** Null if there has been no parcel, or the note is torn. */
+    Parcel.@Nullable Label lastPacked() throws IOException {
+        try {
+            return JSON.readValue(Files.readAllBytes(directory.resolve(PACKED)), Parcel.Label.class);
+        } catch (NoSuchFileException | JsonProcessingException | CharConversionException _) {
+            return null;
+        }
     }
 
     private static byte[] bytesOf(List<Batch> batches) {

@@ -99,6 +99,7 @@ public final class StreamWriter implements AutoCloseable {
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             times.follow(open.from());
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
+            if (wasKilled && spool.lastPacked() instanceof Parcel.Label packed) settle(packed, listener);
             // A backlog must not leave before the new run has begun, and shows about where the last one ended.
             if (wasKilled && spool.bytes() == 0) findEndOfLastRun();
             long start;
@@ -127,6 +128,19 @@ public final class StreamWriter implements AutoCloseable {
         try {
             sender.siteName.claim(spool.directory);
             sender.marks.recall(spool.marks());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** A run that was killed before it had stored a parcel's label has left a hole, for which the site would wait. */
+    private void settle(Parcel.Label packed, Listener listener) throws InterruptedIOException {
+        try {
+            Parcel.settle(packed, sender, listener::delayed);
+        } catch (IOException refusal) {
+            // Only that wait depends on it.
+            listener.delayed(refusal);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
@@ -226,6 +240,7 @@ public final class StreamWriter implements AutoCloseable {
         var parcel = new Parcel(sender, times, open, now);
         packer.fill(parcel);
         parcel.seal(Objects.requireNonNull(sender.siteName.known()));
+        if (parcel.label().from() < parcel.label().until()) spool.notePacked(parcel.label());
         spool.noteCovered(open.from(), false);
         return parcel;
     }
