@@ -122,7 +122,7 @@ try:
     assert [rows_counted(n, first, last) for n in range(3)] == [saved] * 3
     listed = braid(NEW, "nodes", "list", "--cluster", "cluster.yaml")
     print(listed)
-    assert listed.count(braid(NEW, "--version").split()[-1]) == 3
+    assert listed.count(braid(NEW, "--version").split()[1]) == 3
 
     print("A token is revoked while a node is down.")
     assert "not confirmed" not in braid(NEW, "revoke", "--cluster", "cluster.yaml", "one")

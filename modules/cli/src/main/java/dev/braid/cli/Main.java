@@ -3,6 +3,7 @@ package dev.braid.cli;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Release;
 import dev.braid.platform.Tool;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -32,7 +33,7 @@ public final class Main {
         var output = new StandardOutput();
         System.setOut(new PrintStream(output, true, System.out.charset()));
         var braid = new CommandLine(new Main());
-        braid.getCommandSpec().version("Braid " + Release.VERSION);
+        braid.getCommandSpec().version("Braid " + Release.VERSION, Formats.OWN.toString());
         toolsFor(arguments.length == 0 ? "" : arguments[0]).forEach(tool -> braid.addSubcommand(tool.get()));
         // Only now, or every subcommand would inherit it.
         braid.getCommandSpec().usageMessage().footer("", "bin/braid also has: build, test, release");

@@ -1,10 +1,10 @@
 package dev.braid.operators;
 
 import dev.braid.operators.codec.Coding;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.run.InterpretedQuery;
 import dev.braid.operators.run.SiteRun;
+import dev.braid.wire.Formats;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -33,7 +33,7 @@ public final class Engine {
     }
 
     private static CompiledQuery compile(QueryPlan plan, Coding coding) {
-        if (plan.encodingVersion() != Program.ENCODING_VERSION)
+        if (plan.encodingVersion() != Formats.ENCODING)
             throw new QueryLimitException("this release can't run plans of encoding " + plan.encodingVersion());
         return new InterpretedQuery(plan, coding);
     }

@@ -12,6 +12,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
+import dev.braid.wire.Formats;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -112,7 +113,7 @@ final class PlanBuilder {
         end(Stage.Scope.FINAL, historyWindows, false, new Program(operators, List.of(), order));
         var fields = new ArrayList<Field>();
         for (Type type : output.types()) fields.add(new Field("c" + fields.size(), type, true));
-        return new QueryPlan(Program.ENCODING_VERSION, new Schema(fields), stages);
+        return new QueryPlan(Formats.ENCODING, new Schema(fields), stages);
     }
 
     private void end(Stage.Scope scope, int history, boolean splittable, Program program) {

@@ -15,6 +15,7 @@ import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.Planner;
 import dev.braid.upgrade.OwnerMark;
+import dev.braid.wire.Formats;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -201,7 +202,7 @@ class UpgradedTablesTest extends ScriptScenario {
             disk.keySet().removeIf(isLost);
             disk.put(
                     OwnerMark.FILE,
-                    new OwnerMark(OwnerMark.FORMAT - 1, "node").text().getBytes(StandardCharsets.UTF_8));
+                    new OwnerMark(Formats.STORAGE - 1, "node").text().getBytes(StandardCharsets.UTF_8));
             try {
                 return Upgrades.of(disk, PLANNER, scratch);
             } catch (IOException refusal) {

@@ -9,9 +9,6 @@ import java.util.regex.Pattern;
 
 /** Says whose a data directory is, and which releases may open it. An earlier one would take newer files for damaged, and delete them. */
 public record OwnerMark(int format, String node) {
-    /** Releases up to 0.4 wrote 1, 0.5 wrote 2 and 0.6 wrote 3. Raise it in each release that stores what the one before can't read. */
-    public static final int FORMAT = 4;
-
     public static final String FILE = "owner";
 
     private static final Pattern LINE = Pattern.compile("Braid data, format ([0-9]{1,9}), of the node (\\S+)");

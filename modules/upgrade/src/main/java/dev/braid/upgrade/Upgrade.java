@@ -1,6 +1,7 @@
 package dev.braid.upgrade;
 
 import dev.braid.operators.plan.Planner;
+import dev.braid.wire.Formats;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,11 +37,11 @@ public final class Upgrade {
 
     static void run(Staging staging, Path directory, Planner planner) throws IOException {
         OwnerMark mark = OwnerMark.read(directory.resolve(OwnerMark.FILE));
-        if (mark.format() < OwnerMark.FORMAT) {
+        if (mark.format() < Formats.STORAGE) {
             Upgrade upgrade = prepare(directory, planner);
             staging.stage(upgrade.changes.files);
-            staging.commit(new OwnerMark(OwnerMark.FORMAT, mark.node()));
-            LOG.info("{} now has data format {}, and had {}", directory, OwnerMark.FORMAT, mark.format());
+            staging.commit(new OwnerMark(Formats.STORAGE, mark.node()));
+            LOG.info("{} now has data format {}, and had {}", directory, Formats.STORAGE, mark.format());
             upgrade.notes().forEach(LOG::info);
         }
         staging.finish();

@@ -25,6 +25,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.AtomicFile;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Formats;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import dev.braid.world.Machine;
@@ -104,7 +105,7 @@ class UpgradeTest {
                 if (--left[0] == 0) throw new Killed();
             });
             assertThatThrownBy(() -> Upgrade.run(staging, directory, PLANNER)).isInstanceOf(Killed.class);
-            if (OwnerMark.read(directory.resolve(OwnerMark.FILE)).format() < OwnerMark.FORMAT)
+            if (OwnerMark.read(directory.resolve(OwnerMark.FILE)).format() < Formats.STORAGE)
                 assertThat(contents(directory)).containsAllEntriesOf(before);
 
             Upgrade.run(directory, PLANNER);

@@ -8,6 +8,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.upgrade.OwnerMark;
 import dev.braid.upgrade.Upgrade;
+import dev.braid.wire.Formats;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -272,7 +273,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** Another node's votes and copies would count twice if this one took them for its own. */
     private void claim(NodeId owner) throws IOException {
         Path marker = root.resolve(OwnerMark.FILE);
-        var own = new OwnerMark(OwnerMark.FORMAT, owner.name());
+        var own = new OwnerMark(Formats.STORAGE, owner.name());
         if (Files.exists(marker)) {
             OwnerMark found = OwnerMark.read(marker);
             if (!found.node().equals(own.node()))

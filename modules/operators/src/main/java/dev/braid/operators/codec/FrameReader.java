@@ -4,13 +4,13 @@ import dev.braid.frame.Net;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Forecast;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ public final class FrameReader {
         private void open(byte[] frame) {
             in = new WireReader(frame);
             int version = in.u8();
-            if (version != Program.ENCODING_VERSION) throw new MalformedException("unknown frame format " + version);
+            if (version != Formats.ENCODING) throw new MalformedException("unknown frame format " + version);
             coding = in.oneOf(CODINGS);
             readMoreRows(in);
         }

@@ -3,12 +3,12 @@ package dev.braid.operators.codec;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Forecast;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Dictionary;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -117,7 +117,7 @@ public final class FrameWriter implements Sink {
     }
 
     private WireWriter begin(WireWriter empty) {
-        return empty.u8(Program.ENCODING_VERSION).u8(coding.ordinal());
+        return empty.u8(Formats.ENCODING).u8(coding.ordinal());
     }
 
     private void writePlain(Vector column, int count) {

@@ -1,6 +1,6 @@
 package dev.braid.operators.codec;
 
-import dev.braid.operators.plan.Program;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -8,7 +8,7 @@ import dev.braid.wire.WireWriter;
 /** What a stage has made of the late rows of one earlier window. */
 public record LateFrame(long window, byte[] rows) {
     /** Stands where another frame has its version. */
-    private static final int FORMAT = 0x40 | Program.ENCODING_VERSION;
+    private static final int FORMAT = 0x40 | Formats.ENCODING;
 
     public static boolean isOne(byte[] frame) {
         return frame.length > 0 && frame[0] == FORMAT;

@@ -6,9 +6,9 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.Shape;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Sink;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The partial rows of some panes, which are packed but for the one that rows last came to. Parts of a pane may come in any order. */
 public final class PaneSet {
     /** Stands where another frame has its version. */
-    private static final int FORMAT = 0x20 | Program.ENCODING_VERSION;
+    private static final int FORMAT = 0x20 | Formats.ENCODING;
 
     private static final int SLACK_BYTES = 16 << 10;
 

@@ -35,9 +35,6 @@ public record Program(
         List<SortKey> order,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SliceBy sliceBy) {
-    /** The {@link QueryPlan#encodingVersion()} of these programs, and of the frames and snapshots that they make. */
-    public static final int ENCODING_VERSION = 1;
-
     /** Reading recurses, and 400 levels can overflow a stack. The planner allows 200, but once had no limit. */
     private static final int MAX_LEVELS = 300;
 

@@ -5,9 +5,9 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.table.LatestNode;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Rope;
 import dev.braid.wire.WireReader;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * tables' parts last, as changes, so that several checkpoints in a row can be read as one.
  */
 final class Snapshots {
-    private static final int SNAPSHOT = Program.ENCODING_VERSION;
-    private static final int CHECKPOINT = 0x80 | Program.ENCODING_VERSION;
+    private static final int SNAPSHOT = Formats.ENCODING;
+    private static final int CHECKPOINT = 0x80 | Formats.ENCODING;
 
     private final WindowContext context;
     private final IntConsumer loaded;

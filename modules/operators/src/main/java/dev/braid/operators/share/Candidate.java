@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.scan.Use;
+import dev.braid.wire.Formats;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class Candidate {
         for (Stage.Edge edge : plan.stages().getLast().inputs())
             if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return false;
         String userCall = '"' + Expr.UserCall.class.getSimpleName() + '"';
-        return plan.encodingVersion() == Program.ENCODING_VERSION
+        return plan.encodingVersion() == Formats.ENCODING
                 && plan.stages().stream()
                         .noneMatch(stage -> new String(stage.program(), StandardCharsets.UTF_8).contains(userCall))
                 && programs.stream().allMatch(program -> program.sliceBy() == null)

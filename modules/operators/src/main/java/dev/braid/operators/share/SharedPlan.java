@@ -11,6 +11,7 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.scan.Use;
+import dev.braid.wire.Formats;
 import dev.braid.wire.Windows;
 import java.nio.BufferOverflowException;
 import java.util.ArrayList;
@@ -210,7 +211,7 @@ public final class SharedPlan {
         }
         QueryPlan any = members.getFirst().plan();
         var options = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, any.latenessWindows());
-        return new QueryPlan(Program.ENCODING_VERSION, any.output(), List.copyOf(fused), options);
+        return new QueryPlan(Formats.ENCODING, any.output(), List.copyOf(fused), options);
     }
 
     /** Adds one query's operators to the fused stages, a stage at a time. */

@@ -5,6 +5,7 @@ import dev.braid.wire.WireWriter;
 
 /**
  * The part of a datagram that is authenticated but not encrypted. Relays read it and never change it.
+ * Every protocol keeps it and its seal, so that a node can tell who it is that it refuses.
  *
  * @param session the sender's random name for its side of the link, from which the key is derived
  * @param echo the low half of the receiver's session, or zero while the sender doesn't know it

@@ -2,6 +2,7 @@ package dev.braid.overlay.datagram;
 
 import dev.braid.overlay.datagram.Header.Kind;
 import dev.braid.overlay.time.Nanos;
+import dev.braid.wire.Formats;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -77,17 +78,17 @@ public final class Session {
 
     public Header header(Kind kind, Route route) {
         return paired()
-                ? new Header(Protocol.VERSION, kind, self, peer, route, local, (int) remote, nextNumber++)
-                : new Header(Protocol.VERSION, kind, self, peer, route, spare, 0, nextNumber++);
+                ? new Header(Formats.PROTOCOL, kind, self, peer, route, local, (int) remote, nextNumber++)
+                : new Header(Formats.PROTOCOL, kind, self, peer, route, spare, 0, nextNumber++);
     }
 
     public Header challenge(Header refused, Route route) {
         return new Header(
-                Protocol.VERSION, Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
+                Formats.PROTOCOL, Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
     }
 
     public Header inquiry() {
-        return new Header(Protocol.VERSION, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
+        return new Header(Formats.PROTOCOL, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
     }
 
     /** Odd, so that its echo is never zero. */

@@ -1,11 +1,11 @@
 package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
+import dev.braid.wire.Formats;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +54,11 @@ public final class IncompatiblePeers {
     }
 
     private Warning warning(NodeId peer, int version) {
-        boolean older = version < Protocol.VERSION;
+        boolean older = version < Formats.PROTOCOL;
         return new Warning(
                 "incompatible-version",
                 "%s runs %s release of Braid (protocol version %d), which %s (version %d) refuses"
-                        .formatted(peer, older ? "an older" : "a newer", version, self, Protocol.VERSION),
+                        .formatted(peer, older ? "an older" : "a newer", version, self, Formats.PROTOCOL),
                 loop.wallMillis(),
                 "the two nodes exchange nothing",
                 "stop " + (older ? peer : self) + ", and start it with the same release as " + (older ? self : peer));

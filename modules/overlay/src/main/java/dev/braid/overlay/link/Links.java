@@ -7,7 +7,6 @@ import dev.braid.overlay.congestion.NodeConditions;
 import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.PacketChunk;
@@ -18,6 +17,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
 import dev.braid.platform.StallClock;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -214,7 +214,7 @@ public final class Links {
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
         else if (inquiry) membership.receive(header, new WireReader(opened.array(), 0, opened.length()));
-        else if (header.to() == self && header.version() != Protocol.VERSION)
+        else if (header.to() == self && header.version() != Formats.PROTOCOL)
             incompatible.heard(
                     Objects.requireNonNull(geography.topology().findNode(header.from()))
                             .id(),

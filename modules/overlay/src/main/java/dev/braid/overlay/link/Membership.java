@@ -5,9 +5,9 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Identity;
 import dev.braid.overlay.datagram.Header;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.time.Nanos;
+import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,7 @@ final class Membership {
         if (cluster == NONE || ++answers > MOST_ANSWERS_PER_TICK) return;
         if (answeringSession == 0) answeringSession = links.loop.random().nextLong() | 1;
         var header = new Header(
-                Protocol.VERSION,
+                Formats.PROTOCOL,
                 Header.Kind.INQUIRY,
                 inquiry.to(),
                 inquiry.from(),

@@ -11,6 +11,7 @@ import dev.braid.sql.algebra.Budget;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.script.RankingMode;
+import dev.braid.wire.Formats;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class Stager {
     public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order, RankingMode rankingMode) {
         var stager = new Stager();
         stager.add(Distributor.distribute(optimized, rankingMode), Scope.FINAL, SliceKey.NONE, order);
-        return new QueryPlan(Program.ENCODING_VERSION, output, List.copyOf(stager.stages));
+        return new QueryPlan(Formats.ENCODING, output, List.copyOf(stager.stages));
     }
 
     private int producer(PlanStep last, SliceKey sliceKey) {
