@@ -24,6 +24,8 @@
     <module>modules/results</module>
     <module>modules/history</module>
     <module>modules/control</module>
+    <module>modules/tables</module>
+    <module>modules/api</module>
     <module>modules/upgrade</module>
     <module>modules/console</module>
     <module>modules/gateway</module>

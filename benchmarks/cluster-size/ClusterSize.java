@@ -99,8 +99,8 @@ public final class ClusterSize {
     private void slice(String[] order) {
         byte[] body = ("{\"stage\": " + order[1] + ", \"slices\": " + order[2] + "}").getBytes();
         var node = cluster.topology.nodes().getFirst().id();
-        var request = new dev.braid.control.Control.Request("PUT", List.of("slices", order[0]), new TreeMap<>(), body);
-        cluster.machine(node).run(() -> cluster.running(node).member().control().handle(request, answer -> System.out.println(new String(answer.json()))));
+        var request = new dev.braid.api.Api.Request("PUT", List.of("slices", order[0]), new TreeMap<>(), body);
+        cluster.machine(node).run(() -> cluster.running(node).member().api().handle(request, answer -> System.out.println(new String(answer.json()))));
     }
 
     /** A node's fault hits the one that receives the most. */

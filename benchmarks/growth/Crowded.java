@@ -1,3 +1,4 @@
+import dev.braid.api.Api;
 import module java.base;
 
 import dev.braid.catalog.Partition;
@@ -104,10 +105,10 @@ public final class Crowded {
     }
 
     private String ask(String method, String path, String body) {
-        var answers = new ArrayList<Control.Response>();
+        var answers = new ArrayList<Api.Response>();
         var node = cluster.running(new NodeId("scl-1"));
-        var request = new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
-        node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
+        var request = new Api.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        node.loop().schedule(0, () -> node.member().api().handle(request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
         return new String(answers.getFirst().json(), StandardCharsets.UTF_8);
     }

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.braid</groupId>
-      <artifactId>braid-control</artifactId>
+      <artifactId>braid-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

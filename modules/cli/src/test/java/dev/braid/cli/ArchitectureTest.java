@@ -32,7 +32,7 @@ class ArchitectureTest {
     private static final List<String> LAYERS = layersInTheManual();
 
     private static final String[] STATE_MACHINES =
-            packages("overlay cluster.paxos ingest replica results control catalog");
+            packages("overlay cluster.paxos ingest replica results control tables api catalog");
 
     private static JavaClasses braid;
 

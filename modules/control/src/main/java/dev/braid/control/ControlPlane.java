@@ -3,15 +3,13 @@ package dev.braid.control;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.api.Api;
-import dev.braid.control.api.ApiContext;
-import dev.braid.control.api.Dismissal;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.consensus.Bootstrap;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.consensus.CatalogProposer;
+import dev.braid.control.consensus.Dismissal;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.consensus.QuorumRead;
@@ -73,7 +71,8 @@ public final class ControlPlane implements Control {
     private final Reporter reporter;
     private final ClusterView view;
     private final Placer placer;
-    private final Api api;
+    private final ControlParts parts;
+    private final List<Runnable> tickers = new ArrayList<>();
     private final Dismissal dismissal;
     private final List<Consumer<Catalog>> listeners = new ArrayList<>();
     private @Nullable List<NodeId> founders;
@@ -120,7 +119,7 @@ public final class ControlPlane implements Control {
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
         quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
-        api = new Api(new ApiContext(
+        parts = new ControlParts(
                 loop,
                 channel,
                 store,
@@ -134,7 +133,8 @@ public final class ControlPlane implements Control {
                 routes,
                 ingest,
                 replicas,
-                this::warnings));
+                dismissal,
+                this::warnings);
         channel.onStranger(this::metStranger);
         store.watch(this::announce);
         if (store.encoded() != null) announce();
@@ -227,9 +227,14 @@ public final class ControlPlane implements Control {
         return warnings;
     }
 
-    @Override
-    public void handle(Request request, Consumer<Response> reply) {
-        dismissal.handle(request, reply, api);
+    /** What requests are served from. */
+    public ControlParts parts() {
+        return parts;
+    }
+
+    /** Runs the task at each of control's ticks, about every second. */
+    public void onTick(Runnable task) {
+        tickers.add(task);
     }
 
     /** Call only once there is a catalog. */
@@ -264,7 +269,7 @@ public final class ControlPlane implements Control {
     }
 
     private void tick() {
-        api.tick();
+        tickers.forEach(Runnable::run);
         catalogAcceptor.tick();
         election.tick();
         if (store.encoded() == null) bootstrap.tick();

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
@@ -21,6 +22,7 @@ public record Backend(
         Ingest ingest,
         Results results,
         Control control,
+        Api api,
         BooleanSupplier ready,
         Supplier<List<Warning>> warnings)
         implements NodeView {

@@ -1,8 +1,7 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
+import dev.braid.api.Api;
 import dev.braid.frame.Schema;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
@@ -13,6 +12,7 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.postgres.Logins;
 import dev.braid.history.postgres.Visit;
+import dev.braid.tables.Caller;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,7 @@ record PostgresAdmission(
                 if (knownColumnsOf(name) instanceof Schema columns) return columns;
                 var isCurrent = new CompletableFuture<Boolean>();
                 loop.execute(() -> control.backend().control().confirmCatalog(isCurrent::complete));
-                if (!isCurrent.join()) throw unanswered(503, Control.TABLE_IN_DOUBT);
+                if (!isCurrent.join()) throw unanswered(503, Api.TABLE_IN_DOUBT);
                 if (knownColumnsOf(name) instanceof Schema columns) return columns;
                 throw unanswered(404, "no table with a primary key is named " + name);
             }
@@ -69,7 +69,7 @@ record PostgresAdmission(
             public List<Long> change(String script, long waitedNanos) {
                 long arrivedNanos = System.nanoTime() - waitedNanos;
                 return deletions(onLoop(() ->
-                                control.runScript(text, script, new Control.Turn(id, System.nanoTime() - arrivedNanos)))
+                                control.runScript(text, script, new Api.Turn(id, System.nanoTime() - arrivedNanos)))
                         .join());
             }
 
@@ -84,7 +84,7 @@ record PostgresAdmission(
         return doorkeeper.admit(text, Right.READ_ROWS).token();
     }
 
-    private static List<Long> deletions(Control.Response response) {
+    private static List<Long> deletions(Api.Response response) {
         if (response.status() >= 300) throw unanswered(response.status(), ControlEndpoint.errorIn(response));
         JsonNode change = ControlEndpoint.bodyOf(response).at("/changes/0");
         return change.has("deleted_by_each")

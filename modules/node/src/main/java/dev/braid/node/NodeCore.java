@@ -1,5 +1,7 @@
 package dev.braid.node;
 
+import dev.braid.api.Api;
+import dev.braid.api.Router;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -35,6 +37,7 @@ public record NodeCore(
         Replicas replicas,
         Results results,
         Control control,
+        Api api,
         Routes routes,
         Messenger messenger,
         Consumer<List<byte[]>> secretsListener) {
@@ -59,6 +62,7 @@ public record NodeCore(
         replicas.readResultsFrom(results);
         var control =
                 new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings);
+        var api = new Router(control);
         overlay.onIdentity(new Identity() {
             @Override
             public void metStranger(NodeId node) {
@@ -88,7 +92,7 @@ public record NodeCore(
             replicas.catalog(catalog);
             results.catalog(catalog);
         });
-        return new NodeCore(ingest, replicas, results, control, overlay, overlay, secrets -> {
+        return new NodeCore(ingest, replicas, results, control, api, overlay, overlay, secrets -> {
             overlay.secrets(secrets);
             siteMessengers.secrets(secrets);
         });

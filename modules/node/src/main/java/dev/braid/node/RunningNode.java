@@ -1,10 +1,10 @@
 package dev.braid.node;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
 import dev.braid.cluster.SecretPermissions;
-import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
@@ -34,6 +34,7 @@ import dev.braid.node.shell.UncountedHeap;
 import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
+import dev.braid.tables.Caller;
 import dev.braid.wire.MalformedException;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -166,6 +167,7 @@ public final class RunningNode implements AutoCloseable {
                 member.ingest(),
                 member.results(),
                 member.control(),
+                member.api(),
                 () -> warmUp.isOver() && member.ready(),
                 () -> warnings(member));
         History past = startHistory(member);
@@ -231,16 +233,16 @@ public final class RunningNode implements AutoCloseable {
                 loop::execute, self, member.results(), control::catalog, control::isCurrent, loop.clock());
         var tables = new Tables(name -> {
             var page = new CompletableFuture<byte[]>();
-            var request = new Control.Request(
+            var request = new Api.Request(
                     "GET",
                     List.of("tables", name, "rows"),
                     Map.of(),
                     new byte[0],
                     Caller.NODE,
                     () -> true,
-                    Control.Turn.ALONE,
+                    Api.Turn.ALONE,
                     page::isCancelled);
-            loop.execute(() -> control.handle(request, response -> page.complete(response.json())));
+            loop.execute(() -> member.api().handle(request, response -> page.complete(response.json())));
             return page;
         });
         var logs = new LiveLogs(

@@ -25,7 +25,7 @@ class OpenApiTest {
 
     @Test
     void everyOperatorsCallIsListed() throws IOException {
-        String routes = Files.readString(ROOT.resolve("modules/control/src/main/java/dev/braid/control/api/Api.java"));
+        String routes = Files.readString(ROOT.resolve("modules/api/src/main/java/dev/braid/api/Router.java"));
         assertThat(Pattern.compile("add\\(\\s*\"(\\w+) ([^\\s?\"]+)")
                         .matcher(routes)
                         .results())

@@ -1,5 +1,6 @@
 package dev.braid.node;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
@@ -36,9 +37,9 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
-final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, Control, Routes {
-    final List<Control.Turn> turns = new CopyOnWriteArrayList<>();
-    volatile Consumer<Control.Response> heldReply;
+final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, Control, Api, Routes {
+    final List<Api.Turn> turns = new CopyOnWriteArrayList<>();
+    volatile Consumer<Api.Response> heldReply;
     static final StreamDefinition PINGS = StreamDefinition.withDefaultGraces(
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
@@ -83,7 +84,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     }
 
     NodeCore asMember() {
-        return new NodeCore(this, this, this, this, this, new NoPeers(), given -> secrets = given);
+        return new NodeCore(this, this, this, this, this, this, new NoPeers(), given -> secrets = given);
     }
 
     void addWindow(byte[] rows) {
@@ -274,19 +275,19 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     }
 
     @Override
-    public void handle(Control.Request request, Consumer<Control.Response> reply) {
+    public void handle(Api.Request request, Consumer<Api.Response> reply) {
         turns.add(request.turn());
         if (request.path().equals(List.of("held"))) {
             heldReply = reply;
             return;
         }
         if (request.path().contains("unknown")) {
-            reply.accept(new Control.Response(404, "{\"error\":\"no such name\"}".getBytes(StandardCharsets.UTF_8)));
+            reply.accept(new Api.Response(404, "{\"error\":\"no such name\"}".getBytes(StandardCharsets.UTF_8)));
             return;
         }
         String echo = "{\"echo\":\"" + request.method() + " " + request.path() + " " + request.parameters() + " "
                 + new String(request.body(), StandardCharsets.UTF_8) + "\"}";
-        reply.accept(new Control.Response(200, echo.getBytes(StandardCharsets.UTF_8)));
+        reply.accept(new Api.Response(200, echo.getBytes(StandardCharsets.UTF_8)));
     }
 
     @Override

@@ -7,7 +7,7 @@ import static dev.braid.node.TestNode.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.braid.control.Control;
+import dev.braid.api.Api;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.node.shell.Sockets;
@@ -293,7 +293,7 @@ class UnrulyClientsTest {
         node.call("GET", "/v1/nodes", READ, "");
         Thread.sleep(300);
         node.member.turns.clear();
-        node.onLoop(() -> node.member.heldReply.accept(new Control.Response(200, new byte[0])));
+        node.onLoop(() -> node.member.heldReply.accept(new Api.Response(200, new byte[0])));
         for (int i = 0; i < 3; i++) assertThat(wire.reply().status()).isEqualTo(200);
         assertThat(node.member.turns).hasSize(2).allMatch(turn -> turn.waitedNanos() >= 300_000_000);
 
@@ -318,7 +318,7 @@ class UnrulyClientsTest {
         Thread.startVirtualThread(sent);
         Thread.sleep(1000);
         long releasedNanos = System.nanoTime();
-        node.onLoop(() -> node.member.heldReply.accept(new Control.Response(200, new byte[0])));
+        node.onLoop(() -> node.member.heldReply.accept(new Api.Response(200, new byte[0])));
         for (int i = 0; i <= 100; i++) assertThat(wire.reply().status()).isEqualTo(200);
         assertThat(sent.get()).isTrue();
         assertThat(node.member.turns.getLast().waitedNanos())

@@ -3,9 +3,9 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
+import dev.braid.tables.Caller;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -69,17 +69,17 @@ class AbandonedDropTest extends ScriptScenario {
         operatorsNode = cluster.placers().getFirst();
         var away = new NodeId(operatorsNode.name().startsWith("s2") ? "s1-3" : "s2-3");
         Machine machine = cluster.machine(away);
-        var request = new Control.Request(
+        var request = new Api.Request(
                 method,
                 List.of(path.split("/")),
                 Map.of(),
                 body.getBytes(StandardCharsets.UTF_8),
                 Caller.NODE,
                 () -> true,
-                Control.Turn.ALONE,
+                Api.Turn.ALONE,
                 clientHasLeft::get);
         Runnable heal = world.network().cut(machine::equals, other -> !other.equals(machine));
-        machine.run(() -> cluster.running(away).member().control().handle(request, _ -> {}));
+        machine.run(() -> cluster.running(away).member().api().handle(request, _ -> {}));
         return heal;
     }
 

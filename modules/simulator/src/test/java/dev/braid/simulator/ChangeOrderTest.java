@@ -3,9 +3,9 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
+import dev.braid.tables.Caller;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -77,18 +77,18 @@ class ChangeOrderTest extends TableScenario {
     }
 
     private int pipelinedAt(long sentMillis, String script) {
-        var request = new Control.Request(
+        var request = new Api.Request(
                 "POST",
                 List.of("sql"),
                 Map.of(),
                 script.getBytes(StandardCharsets.UTF_8),
                 Caller.NODE,
                 () -> true,
-                new Control.Turn(7, (world.millis() - sentMillis) * 1_000_000),
+                new Api.Turn(7, (world.millis() - sentMillis) * 1_000_000),
                 null);
-        var answers = new ArrayList<Control.Response>();
+        var answers = new ArrayList<Api.Response>();
         var node = cluster.running(troubled);
-        node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
+        node.loop().schedule(0, () -> node.member().api().handle(request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
         return answers.getFirst().status();
     }
@@ -111,7 +111,7 @@ class ChangeOrderTest extends TableScenario {
         for (int apartMillis = 0; apartMillis < 1000; apartMillis += 80)
             for (List<NodeId> nodes : List.of(List.of(sound, troubled), List.of(troubled, sound))) {
                 String load = "[{\"k\": %d, \"v\": " + apartMillis + "}]", line = "PUT tables/owners/rows";
-                List<Control.Response> first = Requests.begin(cluster, nodes.getFirst(), line, load.formatted(2));
+                List<Api.Response> first = Requests.begin(cluster, nodes.getFirst(), line, load.formatted(2));
                 world.runFor(Duration.ofMillis(apartMillis));
                 int second = Requests.send(cluster, nodes.getLast(), line, load.formatted(3))
                         .status();
@@ -233,11 +233,11 @@ class ChangeOrderTest extends TableScenario {
         Runnable heal = cutOff();
         sql("DROP TABLE owners");
         sql(OWNERS);
-        List<Control.Response> answers = Requests.begin(cluster, troubled, line, "[{\"k\": 2, \"v\": 20}]");
+        List<Api.Response> answers = Requests.begin(cluster, troubled, line, "[{\"k\": 2, \"v\": 20}]");
         world.runFor(Duration.ofSeconds(1));
         heal.run();
         assertThat(rowsAfter(25)).isEmpty();
-        assertThat(answers).extracting(Control.Response::status).containsExactly(503);
+        assertThat(answers).extracting(Api.Response::status).containsExactly(503);
     }
 
     @ParameterizedTest
@@ -257,11 +257,9 @@ class ChangeOrderTest extends TableScenario {
         var statuses = new ArrayList<Integer>();
         var node = cluster.running(troubled);
         for (var request : List.of(
-                new Control.Request("POST", List.of("sql"), Map.of(), insert, caller, () -> true),
-                new Control.Request(
-                        "GET", List.of("tables", table, "rows"), Map.of(), new byte[0], caller, () -> true)))
-            node.loop()
-                    .schedule(0, () -> node.member().control().handle(request, reply -> statuses.add(reply.status())));
+                new Api.Request("POST", List.of("sql"), Map.of(), insert, caller, () -> true),
+                new Api.Request("GET", List.of("tables", table, "rows"), Map.of(), new byte[0], caller, () -> true)))
+            node.loop().schedule(0, () -> node.member().api().handle(request, reply -> statuses.add(reply.status())));
         world.runFor(Duration.ofSeconds(10));
         return statuses;
     }

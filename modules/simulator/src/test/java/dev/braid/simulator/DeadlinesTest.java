@@ -2,13 +2,13 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
@@ -110,7 +110,7 @@ class DeadlinesTest extends RegionsScenario {
             with = "until a change counts")
     void aTablesChangeCountsWithinTwoSecondsThroughACut() {
         start(regions(3, 1, 3), OWNERS);
-        var answers = new TreeMap<Long, List<Control.Response>>();
+        var answers = new TreeMap<Long, List<Api.Response>>();
         for (int site = 0; site < 3; site++) {
             Runnable heal = cut("s" + site, "s" + (site + 1) % 3);
             for (int change = 0; change < 27; change++) {

@@ -3,9 +3,9 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ class DrawnChangesTest extends TableScenario {
 
         assertThat(console.isLagging()).as(cluster::complaints).isFalse();
         deliveries.of("q").forEach((window, result) -> {
-            JsonNode rows = Requests.json(new Control.Response(200, result.rowsJson()));
+            JsonNode rows = Requests.json(new Api.Response(200, result.rowsJson()));
             clients.forEach(client -> client.check(rows, window));
         });
         assertThat(wrong).isEmpty();
@@ -152,7 +152,7 @@ class DrawnChangesTest extends TableScenario {
                     outcome);
         }
 
-        private void await(List<Control.Response> answers, long untilMillis, Consumer<JsonNode> outcome) {
+        private void await(List<Api.Response> answers, long untilMillis, Consumer<JsonNode> outcome) {
             boolean isAcknowledged = !answers.isEmpty() && answers.getFirst().status() == 200;
             if (isAcknowledged || world.millis() >= untilMillis) {
                 outcome.accept(isAcknowledged ? Requests.json(answers.getFirst()) : null);

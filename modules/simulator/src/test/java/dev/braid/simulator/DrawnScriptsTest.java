@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -173,7 +173,7 @@ class DrawnScriptsTest extends ScriptScenario {
 
     private int request(String line, String body) {
         story.append("\n%d: %s %s".formatted(now(), line, body));
-        Control.Response response = Requests.send(cluster, operatorsNode, line, body);
+        Api.Response response = Requests.send(cluster, operatorsNode, line, body);
         story.append(" -> %d %s"
                 .formatted(
                         response.status(), Requests.json(response).path("error").asText()));

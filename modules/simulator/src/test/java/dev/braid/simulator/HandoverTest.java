@@ -3,12 +3,12 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
@@ -337,7 +337,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
                 default -> {
                     String sql = text.apply(step);
                     Consumer<JsonNode> acknowledged = texts.sent(sql);
-                    Control.Response response = Requests.send(cluster, new NodeId("s1-1"), "POST queries", sql);
+                    Api.Response response = Requests.send(cluster, new NodeId("s1-1"), "POST queries", sql);
                     if (response.status() == 200) acknowledged.accept(Requests.json(response));
                 }
             }

@@ -2,13 +2,13 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.control.Control;
 import dev.braid.node.NodeCore;
 import dev.braid.platform.Warning;
 import dev.braid.simulator.cluster.RememberingPlanner;
@@ -247,9 +247,9 @@ class IdentityTest {
 
     private int status(int at, String method, String path, String body) {
         var request =
-                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
-        var responses = new ArrayList<Control.Response>();
-        machine(at).run(() -> members.get(at).control().handle(request, responses::add));
+                new Api.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var responses = new ArrayList<Api.Response>();
+        machine(at).run(() -> members.get(at).api().handle(request, responses::add));
         world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(40));
         return responses.getFirst().status();
     }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.fault.Nemesis;
+import dev.braid.tables.Caller;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
@@ -315,13 +315,11 @@ class KeyedTableTest extends TableScenario {
         change(cutOff.name(), "INSERT INTO owners VALUES (1, 10)");
         Predicate<Machine> itself = cluster.machine(cutOff)::equals;
         Runnable heal = world.network().cut(itself, itself.negate());
-        var request = new Control.Request("POST", List.of("sql"), Map.of(), heldUp.getBytes(StandardCharsets.UTF_8));
+        var request = new Api.Request("POST", List.of("sql"), Map.of(), heldUp.getBytes(StandardCharsets.UTF_8));
         var statuses = new ArrayList<Integer>();
         cluster.machine(cutOff)
-                .run(() -> cluster.running(cutOff)
-                        .member()
-                        .control()
-                        .handle(request, reply -> statuses.add(reply.status())));
+                .run(() ->
+                        cluster.running(cutOff).member().api().handle(request, reply -> statuses.add(reply.status())));
         world.runFor(Duration.ofSeconds(1));
         change(cluster.topology.tableTrio().members().getFirst().name(), "INSERT INTO owners VALUES (1, 12)");
         heal.run();
@@ -356,22 +354,22 @@ class KeyedTableTest extends TableScenario {
                 .isEmpty();
         change("s0-1", "INSERT INTO owners VALUES (1, 'c7'), (2, 'c9')");
 
-        var answers = new ArrayList<Control.Response>();
+        var answers = new ArrayList<Api.Response>();
         for (String sql : List.of("INSERT INTO owners VALUES (2, 'c7')", "INSERT INTO owners VALUES (3, 'c7')"))
             answers.add(asTenant("POST", "sql", sql));
-        assertThat(answers).extracting(Control.Response::status).containsOnly(403);
+        assertThat(answers).extracting(Api.Response::status).containsOnly(403);
         assertThat(answers.getFirst().json()).isEqualTo(answers.getLast().json());
         assertThat(Requests.json(asTenant("GET", "tables/owners/rows", "")).get("rows"))
                 .hasToString("[{\"k\":1,\"c\":\"c7\"}]");
     }
 
-    private Control.Response asTenant(String method, String path, String body) {
+    private Api.Response asTenant(String method, String path, String body) {
         var c7 = new Caller("c7", false, new Caller.Tenant("c7", 100, _ -> {}));
-        var request = new Control.Request(
+        var request = new Api.Request(
                 method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8), c7, () -> true);
-        var answers = new ArrayList<Control.Response>();
+        var answers = new ArrayList<Api.Response>();
         SimulatedCluster.Running running = cluster.running(new NodeId("s0-1"));
-        running.loop().schedule(0, () -> running.member().control().handle(request, answers::add));
+        running.loop().schedule(0, () -> running.member().api().handle(request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
         return answers.getFirst();
     }
@@ -447,7 +445,7 @@ class KeyedTableTest extends TableScenario {
                     .nodes()
                     .get(random.nextInt(cluster.topology.nodes().size()))
                     .id();
-            var request = new Control.Request(
+            var request = new Api.Request(
                     "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
             var ended = new AtomicBoolean();
             Runnable again = () -> {
@@ -464,7 +462,7 @@ class KeyedTableTest extends TableScenario {
             running.loop()
                     .schedule(
                             0,
-                            () -> running.member().control().handle(request, response -> {
+                            () -> running.member().api().handle(request, response -> {
                                 if (response.status() != 200) again.run();
                                 else if (!ended.getAndSet(true)) {
                                     fromWindows.add(Requests.json(response)

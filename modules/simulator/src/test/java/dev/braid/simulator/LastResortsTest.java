@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
@@ -100,10 +100,10 @@ class LastResortsTest extends TableScenario {
     void aQueryGoesOnIfTheCatalogLosesItsMajorityDuringItsReplacement() {
         start("measurements");
         keysAfter(10);
-        var request = new Control.Request(
+        var request = new Api.Request(
                 "POST", List.of("queries"), Map.of(), query("m", "measurements").getBytes(StandardCharsets.UTF_8));
         cluster.machine(operatorsNode)
-                .run(() -> cluster.running(operatorsNode).member().control().handle(request, _ -> {}));
+                .run(() -> cluster.running(operatorsNode).member().api().handle(request, _ -> {}));
         assertThat(world.runUntil(() -> newest().holdWindow() != Query.OPEN, Duration.ofSeconds(5)))
                 .isTrue();
         long hold = newest().holdWindow();

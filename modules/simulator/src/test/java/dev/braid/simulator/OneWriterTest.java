@@ -3,9 +3,9 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,17 +105,17 @@ class OneWriterTest extends TableScenario {
         });
     }
 
-    private void send(String line, String body, Consumer<Control.Response> outcome) {
+    private void send(String line, String body, Consumer<Api.Response> outcome) {
         List<Node> nodes = cluster.topology.nodes();
         NodeId node = nodes.get(random.nextInt(nodes.size())).id();
-        List<Control.Response> answers =
+        List<Api.Response> answers =
                 cluster.running(node) == null ? List.of() : Requests.begin(cluster, node, line, body);
         await(answers, world.millis() + 8000, outcome);
     }
 
-    private void await(List<Control.Response> answers, long untilMillis, Consumer<Control.Response> outcome) {
+    private void await(List<Api.Response> answers, long untilMillis, Consumer<Api.Response> outcome) {
         if (!answers.isEmpty()) outcome.accept(answers.getFirst());
-        else if (world.millis() >= untilMillis) outcome.accept(new Control.Response(503, new byte[0]));
+        else if (world.millis() >= untilMillis) outcome.accept(new Api.Response(503, new byte[0]));
         else world.after(Duration.ofMillis(20), () -> await(answers, untilMillis, outcome));
     }
 }

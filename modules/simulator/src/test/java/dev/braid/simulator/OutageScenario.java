@@ -1,11 +1,11 @@
 package dev.braid.simulator;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
@@ -113,18 +113,18 @@ class OutageScenario {
     }
 
     /** The list gets the answer, if one comes. */
-    List<Control.Response> send(String node, String call, String body) {
-        var responses = new ArrayList<Control.Response>();
+    List<Api.Response> send(String node, String call, String body) {
+        var responses = new ArrayList<Api.Response>();
         String[] words = call.split(" ", 2);
-        var request = new Control.Request(
+        var request = new Api.Request(
                 words[0], List.of(words[1].split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
         if (cluster.running(new NodeId(node)) instanceof SimulatedCluster.Running running)
-            running.loop().schedule(0, () -> running.member().control().handle(request, responses::add));
+            running.loop().schedule(0, () -> running.member().api().handle(request, responses::add));
         return responses;
     }
 
-    Control.Response ask(String node, String call) {
-        List<Control.Response> responses = send(node, call, "");
+    Api.Response ask(String node, String call) {
+        List<Api.Response> responses = send(node, call, "");
         await(30, () -> !responses.isEmpty());
         return responses.getFirst();
     }

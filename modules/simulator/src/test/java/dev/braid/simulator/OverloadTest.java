@@ -2,6 +2,7 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -9,7 +10,6 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Heap;
@@ -380,12 +380,10 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
 
     private void send(String method, String path, String body) {
         var request =
-                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+                new Api.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
         var statuses = new ArrayList<Integer>();
         SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
-        node.loop()
-                .schedule(
-                        0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
+        node.loop().schedule(0, () -> node.member().api().handle(request, response -> statuses.add(response.status())));
         await(() -> !statuses.isEmpty(), 20);
         assertThat(statuses).containsExactly(200);
     }

@@ -2,10 +2,10 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.Node;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.tables.Caller;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,19 +35,17 @@ class ReaderFloodTest extends TableScenario {
                 .filter(id -> !cluster.catalog().members().contains(id))
                 .findFirst()
                 .orElseThrow());
-        var read =
-                new Control.Request("GET", path, Map.of(), new byte[0], new Caller("reader", false, null), () -> true);
-        var change = new Control.Request(
+        var read = new Api.Request("GET", path, Map.of(), new byte[0], new Caller("reader", false, null), () -> true);
+        var change = new Api.Request(
                 "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), Caller.NODE, () -> true);
         List<Integer> reads = new ArrayList<>(), changes = new ArrayList<>();
         for (int wave = 0; wave < 20; wave++) {
             node.loop().schedule(wave * 100_000L, () -> {
                 for (int i = 0; i < 300; i++)
-                    node.member().control().handle(read, response -> reads.add(response.status()));
+                    node.member().api().handle(read, response -> reads.add(response.status()));
             });
         }
-        node.loop()
-                .schedule(1, () -> node.member().control().handle(change, response -> changes.add(response.status())));
+        node.loop().schedule(1, () -> node.member().api().handle(change, response -> changes.add(response.status())));
         world.runUntil(() -> !changes.isEmpty(), Duration.ofSeconds(40));
         assertThat(reads).contains(429);
         return changes.getFirst();

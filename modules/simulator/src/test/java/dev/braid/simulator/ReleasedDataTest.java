@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ExportLine;
@@ -267,12 +267,12 @@ class ReleasedDataTest {
         long next = feed(node, last + 1, 20);
         String sql = "CREATE QUERY waits WITH (allowed_lateness = '30 s') AS SELECT COUNT(*) AS n FROM measurements";
 
-        var past = new Control.Request(
+        var past = new Api.Request(
                 "POST",
                 List.of("queries"),
                 Map.of("from", Long.toString(last - 90)),
                 sql.getBytes(StandardCharsets.UTF_8));
-        Control.Response refusal = ask(node, (member, reply) -> member.control().handle(past, reply));
+        Api.Response refusal = ask(node, (member, reply) -> member.api().handle(past, reply));
         assertThat(refusal.status()).isEqualTo(422);
         assertThat(new String(refusal.json(), StandardCharsets.UTF_8)).contains("did not note when late ones came");
         request(node, "POST", "queries", sql);
@@ -395,7 +395,7 @@ class ReleasedDataTest {
     }
 
     private byte[] request(NodeId node, String method, String path, String body) {
-        Control.Response response = Requests.send(cluster, node, method + " " + path, body);
+        Api.Response response = Requests.send(cluster, node, method + " " + path, body);
         assertThat(response.status())
                 .as(() -> new String(response.json(), StandardCharsets.UTF_8))
                 .isEqualTo(200);

@@ -2,10 +2,10 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class RepeatedRequestTest extends TableScenario {
     private static final String ROWS = "measurements";
 
-    private final List<Control.Response> answers = new ArrayList<>();
+    private final List<Api.Response> answers = new ArrayList<>();
     private NodeId placer;
     private NodeId holder;
     private NodeId other;
@@ -47,7 +47,7 @@ class RepeatedRequestTest extends TableScenario {
         Query earlier = newest();
         assertThat(earlier.sql()).contains("earlier");
         Requests.ok(cluster, other, "POST queries", query("later", ROWS));
-        Control.Response answer = answerAfter(heal);
+        Api.Response answer = answerAfter(heal);
         assertThat(newest().sql()).contains("later");
         assertThat(Requests.json(answer).at("/queries/0/first_window").asLong()).isEqualTo(earlier.firstWindow());
     }
@@ -81,11 +81,11 @@ class RepeatedRequestTest extends TableScenario {
         return heal;
     }
 
-    private Control.Response answerAfter(Runnable heal) {
+    private Api.Response answerAfter(Runnable heal) {
         heal.run();
         assertThat(world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30)))
                 .isTrue();
-        Control.Response answer = answers.getFirst();
+        Api.Response answer = answers.getFirst();
         assertThat(answer.status())
                 .as(new String(answer.json(), StandardCharsets.UTF_8))
                 .isEqualTo(200);
@@ -93,9 +93,9 @@ class RepeatedRequestTest extends TableScenario {
     }
 
     private void ask(NodeId at, String method, List<String> path, String body) {
-        var request = new Control.Request(method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var request = new Api.Request(method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8));
         var node = cluster.running(at);
-        node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
+        node.loop().schedule(0, () -> node.member().api().handle(request, answers::add));
     }
 
     private String siteOf(NodeId node) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.simulator.client.Console;
 import dev.braid.world.Machine;
@@ -272,7 +272,7 @@ class RestoreTest extends TableScenario {
 
     /** At a node outside the table trio, and for as long as it takes. */
     private JsonNode slowly(String line, String body) {
-        List<Control.Response> answers = Requests.begin(cluster, new NodeId("s2-3"), line, body);
+        List<Api.Response> answers = Requests.begin(cluster, new NodeId("s2-3"), line, body);
         for (int second = 0; second < 600 && answers.isEmpty(); second++) world.runFor(Duration.ofSeconds(1));
         assertThat(answers.getFirst().status())
                 .as(Requests.json(answers.getFirst()).toString())

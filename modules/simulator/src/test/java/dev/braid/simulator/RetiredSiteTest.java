@@ -2,6 +2,7 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Location;
@@ -9,7 +10,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
-import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
@@ -81,7 +81,7 @@ class RetiredSiteTest extends TableScenario {
     @Test
     void aNewSiteDoesNotBorrowItsNodes() {
         retire(3, COUNT);
-        Control.Response refusal = add(1, "[]");
+        Api.Response refusal = add(1, "[]");
         assertThat(refusal.status()).isEqualTo(409);
         assertThat(Requests.json(refusal).toString()).contains("s2-1", "`ingest`");
     }
@@ -255,7 +255,7 @@ class RetiredSiteTest extends TableScenario {
         keysAfter(20);
     }
 
-    private Control.Response add(int nodes, String ingest) {
+    private Api.Response add(int nodes, String ingest) {
         Site site = site("s3", "r2", nodes, 6);
         cluster.startMachines(site);
         return ask("POST sites", json(site, ingest));
@@ -285,7 +285,7 @@ class RetiredSiteTest extends TableScenario {
                         ingest);
     }
 
-    private Control.Response ask(String line, String body) {
+    private Api.Response ask(String line, String body) {
         return Requests.send(cluster, ASKED, line, body);
     }
 

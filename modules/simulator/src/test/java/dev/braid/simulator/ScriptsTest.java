@@ -2,8 +2,8 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
-import dev.braid.control.Control;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ class ScriptsTest extends ScriptScenario {
     void aScriptThatTookEffectIsNotRefusedByTheNextPlacer() {
         startScript(OWNERS + counting("q", "measurements"), PLANNER);
         Machine placer = cluster.machine(cluster.placers().getFirst());
-        List<Control.Response> answers = Requests.begin(cluster, operatorsNode, "POST sql", "DROP TABLE owners");
+        List<Api.Response> answers = Requests.begin(cluster, operatorsNode, "POST sql", "DROP TABLE owners");
         cluster.onChange((_, after) -> {
             if (after.keyedTables().isEmpty()) world.network().cut(placer::equals, other -> !other.equals(placer));
         });

@@ -2,12 +2,12 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.ResultCheck;
@@ -171,14 +171,14 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     private String request(String method, List<String> path, String body) {
-        var request = new Control.Request(method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var request = new Api.Request(method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8));
         SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
         var answer = new AtomicReference<String>();
         node.loop()
                 .schedule(
                         0,
                         () -> node.member()
-                                .control()
+                                .api()
                                 .handle(
                                         request,
                                         reply -> answer.set(new String(reply.json(), StandardCharsets.UTF_8))));

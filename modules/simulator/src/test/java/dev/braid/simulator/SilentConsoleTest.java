@@ -2,13 +2,13 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
-import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SimulatedSource;
@@ -107,7 +107,7 @@ class SilentConsoleTest {
         world.runFor(Duration.ofSeconds(8));
     }
 
-    private Control.Response send(String line, String body) {
+    private Api.Response send(String line, String body) {
         return Requests.send(cluster, ASKED, line, body);
     }
 }

@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.Layer;
 import dev.braid.simulator.check.ResultCheck;
@@ -207,7 +207,7 @@ class StackedQueriesTest extends ScriptScenario {
     }
 
     private String refusal(String line, String body) {
-        Control.Response response = Requests.send(cluster, operatorsNode, line, body);
+        Api.Response response = Requests.send(cluster, operatorsNode, line, body);
         assertThat(response.status()).isEqualTo(409);
         return Requests.json(response).path("error").asText();
     }

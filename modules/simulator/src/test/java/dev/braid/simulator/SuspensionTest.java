@@ -2,12 +2,12 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
@@ -98,7 +98,7 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         world.machines().forEach(Machine::losePower);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(25));
-        Control.Response refusal = suspend(false);
+        Api.Response refusal = suspend(false);
         assertThat(refusal.status()).isEqualTo(409);
         assertThat(new String(refusal.json(), StandardCharsets.UTF_8)).contains("restarted since", "force");
         heal.run();
@@ -235,7 +235,7 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
     void aPlannedChangeThatAPowerLossInterruptsEndsInTheFuture() {
         start(1);
         String sql = "CREATE OR REPLACE QUERY by_region AS SELECT COUNT(*) AS n FROM measurements";
-        send(new Control.Request("POST", List.of("queries"), Map.of(), sql.getBytes(StandardCharsets.UTF_8)));
+        send(new Api.Request("POST", List.of("queries"), Map.of(), sql.getBytes(StandardCharsets.UTF_8)));
         world.runUntil(
                 () -> cluster.catalog().queries().stream().anyMatch(query -> query.holdWindow() != Query.OPEN),
                 Duration.ofSeconds(3));
@@ -258,7 +258,7 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         world.machine("s1-2").start();
         world.runFor(Duration.ofSeconds(15));
         long asked = Windows.of(world.millis());
-        send(new Control.Request("DELETE", List.of("queries", "by_region"), Map.of(), new byte[0]));
+        send(new Api.Request("DELETE", List.of("queries", "by_region"), Map.of(), new byte[0]));
         world.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.catalog().queries().getFirst().endWindow()).isBetween(asked, asked + 10);
@@ -295,22 +295,22 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         if (fate != Fate.STAYS_DEAD) machine.start();
     }
 
-    private static Control.Request suspension(boolean force) {
-        return new Control.Request(
+    private static Api.Request suspension(boolean force) {
+        return new Api.Request(
                 "POST", List.of("sites", "s0", "suspend"), Map.of("force", String.valueOf(force)), new byte[0]);
     }
 
-    private Control.Response suspend(boolean force) {
-        List<Control.Response> responses = send(suspension(force));
+    private Api.Response suspend(boolean force) {
+        List<Api.Response> responses = send(suspension(force));
         world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
         return responses.getFirst();
     }
 
-    private List<Control.Response> send(Control.Request request) {
-        var responses = new ArrayList<Control.Response>();
+    private List<Api.Response> send(Api.Request request) {
+        var responses = new ArrayList<Api.Response>();
         SimulatedCluster.Running node =
                 cluster.running(new NodeId(world.machine("s1-1").isUp() ? "s1-1" : "s1-2"));
-        node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
+        node.loop().schedule(0, () -> node.member().api().handle(request, responses::add));
         return responses;
     }
 

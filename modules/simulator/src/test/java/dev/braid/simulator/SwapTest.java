@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
+import dev.braid.tables.Caller;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -171,12 +171,11 @@ class SwapTest extends TableScenario {
     }
 
     private AtomicInteger post(NodeId at, String path, String body) {
-        var request = new Control.Request(
+        var request = new Api.Request(
                 "POST", List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8), caller, () -> true);
         var node = cluster.running(at);
         var status = new AtomicInteger();
-        node.loop()
-                .schedule(0, () -> node.member().control().handle(request, response -> status.set(response.status())));
+        node.loop().schedule(0, () -> node.member().api().handle(request, response -> status.set(response.status())));
         return status;
     }
 

@@ -2,13 +2,13 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
@@ -214,14 +214,14 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     int send(String line, String body) {
         String[] words = line.split("[ =]", -1);
-        var request = new Control.Request(
+        var request = new Api.Request(
                 words[0],
                 List.of(words[1].split("/")),
                 words.length > 2 ? Map.of(words[2], words[3]) : Map.of(),
                 body.getBytes(StandardCharsets.UTF_8));
-        var responses = new ArrayList<Control.Response>();
+        var responses = new ArrayList<Api.Response>();
         SimulatedCluster.Running node = cluster.running(operatorsNode);
-        node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
+        node.loop().schedule(0, () -> node.member().api().handle(request, responses::add));
         world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
         return responses.getFirst().status();
     }

@@ -2,12 +2,12 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.tables.Caller;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
@@ -74,13 +74,13 @@ class TenantChangeTest extends TableScenario {
     private void change(NodeId door, String tenant) {
         byte[] sql = ("INSERT INTO rules VALUES ('" + tenant + "', 1)").getBytes(StandardCharsets.UTF_8);
         var caller = new Caller(tenant, false, new Caller.Tenant(tenant, 1, _ -> {}));
-        var request = new Control.Request("POST", List.of("sql"), Map.of(), sql, caller, () -> true);
+        var request = new Api.Request("POST", List.of("sql"), Map.of(), sql, caller, () -> true);
         long sentMillis = world.millis();
         SimulatedCluster.Running node = cluster.running(door);
         node.loop()
                 .schedule(
                         0,
-                        () -> node.member().control().handle(request, response -> {
+                        () -> node.member().api().handle(request, response -> {
                             if (response.status() == 200)
                                 delaysMillis.add(Windows.startMillis(Requests.json(response)
                                                 .path("from_window")

@@ -3,12 +3,12 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.api.Api;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.tables.Caller;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
@@ -60,7 +60,7 @@ class TenantNeighboursTest extends TableScenario {
     void aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion() {
         Machine door = startWithRulesBehindANarrowLink(10);
 
-        List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        List<Api.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(7));
         assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
         assertThat(read).isEmpty();
@@ -69,12 +69,12 @@ class TenantNeighboursTest extends TableScenario {
 
         assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
                 .isEqualTo(200);
-        List<Control.Response> inTheWay = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        List<Api.Response> inTheWay = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(1));
         assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
         assertThat(inTheWay.getFirst().status()).isEqualTo(503);
 
-        List<Control.Response> cutShort = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        List<Api.Response> cutShort = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(7));
         world.network().cut(door::equals, machine -> !machine.equals(door));
         world.runFor(Duration.ofSeconds(7));
@@ -90,7 +90,7 @@ class TenantNeighboursTest extends TableScenario {
 
         // Several scripts in a row may be lucky.
         for (int turn = 0; turn < 32; turn++) {
-            List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+            List<Api.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
             world.runFor(Duration.ofSeconds(7));
             assertThat(send("POST sql", insert("b", 1)))
                     .as("the insertion before the script")
@@ -111,7 +111,7 @@ class TenantNeighboursTest extends TableScenario {
         assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY)"))
                 .isEqualTo(200);
 
-        List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        List<Api.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(1));
         assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
         world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
@@ -293,13 +293,11 @@ class TenantNeighboursTest extends TableScenario {
 
     private int ask(String tenant, String method, List<String> path, String body) {
         var caller = new Caller(tenant, false, new Caller.Tenant(tenant, quota, _ -> {}));
-        var request = new Control.Request(
+        var request = new Api.Request(
                 method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8), caller, () -> isTokenGood);
         var statuses = new ArrayList<Integer>();
         SimulatedCluster.Running node = cluster.running(operatorsNode);
-        node.loop()
-                .schedule(
-                        0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
+        node.loop().schedule(0, () -> node.member().api().handle(request, response -> statuses.add(response.status())));
         world.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(30));
         return statuses.getFirst();
     }

@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.control.Caller;
-import dev.braid.control.Control;
+import dev.braid.api.Api;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.tables.Caller;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,13 +90,11 @@ class TenantQuotaTest extends TableScenario {
     }
 
     private void send(int node, Caller caller, String sql) {
-        var request = new Control.Request(
+        var request = new Api.Request(
                 "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
         SimulatedCluster.Running running =
                 cluster.running(cluster.topology.nodes().get(node).id());
         running.loop()
-                .schedule(
-                        0,
-                        () -> running.member().control().handle(request, response -> statuses.add(response.status())));
+                .schedule(0, () -> running.member().api().handle(request, response -> statuses.add(response.status())));
     }
 }

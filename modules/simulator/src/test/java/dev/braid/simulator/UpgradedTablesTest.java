@@ -2,11 +2,11 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.api.Api;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.lifecycle.Handovers;
@@ -145,10 +145,10 @@ class UpgradedTablesTest extends ScriptScenario {
         world.runFor(Duration.ofSeconds(70));
         ok("POST sites/s2/suspend", "");
         world.runFor(Duration.ofSeconds(20));
-        var replace = new Control.Request(
+        var replace = new Api.Request(
                 "POST", List.of("queries"), Map.of(), query("other", table).getBytes(StandardCharsets.UTF_8));
         cluster.machine(operatorsNode)
-                .run(() -> cluster.running(operatorsNode).member().control().handle(replace, _ -> {}));
+                .run(() -> cluster.running(operatorsNode).member().api().handle(replace, _ -> {}));
         world.runFor(Duration.ofMillis(300));
 
         upgrade(_ -> {}, _ -> false);

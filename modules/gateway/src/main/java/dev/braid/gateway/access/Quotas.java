@@ -1,11 +1,11 @@
 package dev.braid.gateway.access;
 
 import dev.braid.cluster.TenantQuotas;
-import dev.braid.control.Caller;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
+import dev.braid.tables.Caller;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.braid.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.braid.control.Parameters;
+import dev.braid.api.Parameters;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;

@@ -2,7 +2,7 @@ package dev.braid.simulator.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.control.Control;
+import dev.braid.api.Api;
 import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
@@ -65,7 +65,7 @@ final class SimulatedAdmin {
                 cluster.running(dice.one(cluster.topology.nodes()).id());
         if (node == null) return;
         String[] parts = line.split("[ ?=]", -1);
-        var request = new Control.Request(
+        var request = new Api.Request(
                 parts[0],
                 List.of(parts[1].split("/")),
                 parts.length > 2 ? Map.of(parts[2], parts[3]) : Map.of(),
@@ -76,7 +76,7 @@ final class SimulatedAdmin {
         var answered = new boolean[1];
         node.loop().schedule(0, () -> {
             LOG.info("{} {}", line, body);
-            node.member().control().handle(request, response -> {
+            node.member().api().handle(request, response -> {
                 JsonNode answer = parse(response.json());
                 LOG.info("{}: {} {}", line, response.status(), answer);
                 if (answered[0] || response.status() == 500)

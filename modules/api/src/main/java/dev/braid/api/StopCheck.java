@@ -1,0 +1,166 @@
+package dev.braid.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.ControlParts;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.NodeReport;
+import dev.braid.replica.Replicas;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Says whether some nodes can stop together with no window late or out of reach and no batch refused, going by fresh reports. */
+final class StopCheck {
+    private static final int MOST_NODES = 50;
+
+    /** From here on, a replica may take itself for overdue while it keeps up. */
+    private static final long FAST_CLOCK_MILLIS = 500;
+
+    private final ControlParts context;
+
+    StopCheck(ControlParts context) {
+        this.context = context;
+    }
+
+    void check(Call call) {
+        String names = call.parameter("nodes");
+        if (names == null || names.isEmpty()) throw new Refusal(400, "give the nodes as ?nodes=a,b");
+        ClusterState state = context.state();
+        List<NodeId> stopping = Stream.of(names.split(","))
+                .map(name -> Call.node(state.topology(), name))
+                .toList();
+        if (stopping.size() > MOST_NODES) throw new Refusal(400, "ask about " + MOST_NODES + " nodes at most");
+        call.refresh(nodesToAsk(state, stopping), answered -> {
+            List<String> reasons = new Case(state, stopping, answered).objections();
+            ObjectNode page = ApiJson.object().put("ok", reasons.isEmpty());
+            ApiJson.putTexts(page, "reasons", reasons);
+            call.answer(page);
+        });
+    }
+
+    private Set<NodeId> nodesToAsk(ClusterState state, List<NodeId> stopping) {
+        Set<NodeId> nodes = Inventory.otherHolders(context, stopping);
+        for (NodeId node : stopping) {
+            for (Replica replica : state.replicasOn(node))
+                for (Query query : state.servedBy(replica))
+                    for (Replica other : state.catalog().replicasFor(query))
+                        if (other.partition().equals(replica.partition())
+                                || other.partition().equals(query.finalPartition())
+                                || query.feedsFinalStage(other.partition().of(query.id()))) nodes.add(other.node());
+            if (state.catalog().members().contains(node))
+                nodes.addAll(state.catalog().members());
+        }
+        stopping.forEach(nodes::remove);
+        return nodes;
+    }
+
+    private final class Case {
+        private final ClusterState state;
+        private final List<NodeId> stopping;
+        private final Inventory inventory;
+        private final Set<String> objections = new LinkedHashSet<>();
+
+        Case(ClusterState state, List<NodeId> stopping, Predicate<NodeId> answered) {
+            this.state = state;
+            this.stopping = stopping;
+            inventory = new Inventory(context, node -> answered.test(node) && !stopping.contains(node));
+        }
+
+        List<String> objections() {
+            for (NodeId node : stopping) {
+                Inventory.seatsOf(state, node).forEach(trio -> checkTrio(trio, node));
+                for (Replica replica : state.replicasOn(node))
+                    if (replica.serving() && !state.servedBy(replica).isEmpty()) {
+                        checkTwins(replica.partition());
+                        state.servedBy(replica).forEach(this::checkLastHop);
+                    }
+                if (state.catalog().members().contains(node)) checkMembers(node);
+                Site site = state.topology().siteOf(node);
+                if (site.consoles()
+                        && site.nodes().stream()
+                                .map(mate -> inventory.staying(mate.id()))
+                                .noneMatch(report -> report != null && report.ready()))
+                    objections.add("no other node is ready to serve the consoles at " + site.name());
+            }
+            objections.addAll(inventory.lastCopiesOn(stopping));
+            return List.copyOf(objections);
+        }
+
+        private void checkTrio(Trio trio, NodeId node) {
+            List<NodeId> retired = retiredMembers(trio);
+            if (retired.size() > 1) return;
+            List<NodeId> left = trio.members().stream()
+                    .filter(member -> inventory.staying(member) != null)
+                    .toList();
+            if (state.catalog().spansMachines()
+                    && left.size() > 1
+                    && context.view().machinesOf(left) == 1
+                    && context.view().machinesOf(trio.members()) > 1)
+                objections.add("the trio " + trio.name() + " would be left on one machine, and could save nothing");
+            for (NodeId member : trio.members()) {
+                if (member.equals(node) || retired.contains(member)) continue;
+                NodeReport report = inventory.staying(member);
+                if (report == null)
+                    objections.add("the trio " + trio.name() + " would be left with one node, since " + member
+                            + (stopping.contains(member) ? " would stop too" : " does not answer"));
+                else if (inventory.doubtAbout(member, trio) instanceof String doubt) objections.add(doubt);
+                else if (!report.fenced().containsAll(retired))
+                    objections.add(member + " has yet to fence off " + retired.getFirst());
+            }
+        }
+
+        /** The members at suspended sites that are switched off, if the trio's own site is one. No wait brings those back. */
+        private List<NodeId> retiredMembers(Trio trio) {
+            if (!inventory.isSwitchedOff(state.topology().site(trio.site()))) return List.of();
+            return trio.members().stream()
+                    .filter(member -> inventory.isSwitchedOff(state.topology().siteOf(member)))
+                    .toList();
+        }
+
+        private void checkTwins(Partition partition) {
+            if (state.replicasOf(partition).stream().noneMatch(this::goesOn))
+                objections.add(state.describe(partition) + " has no other replica that has caught up");
+        }
+
+        /** A final replica may not read a producer at its own site, so a live twin is not always enough. */
+        private void checkLastHop(Query query) {
+            for (Replica end : state.replicasOf(query.finalPartition()))
+                if (goesOn(end)
+                        && state.inputsOfFinal(query, end.node()).stream()
+                                .allMatch(twins -> twins.stream().anyMatch(this::goesOn))) return;
+            objections.add("no final replica of " + query.name() + " would have all its input; drain the node first");
+        }
+
+        private boolean goesOn(Replica replica) {
+            NodeReport node = inventory.staying(replica.node());
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            return replica.serving() && report != null && (report.caughtUp() || isLateOnlyByItsClock(replica, report));
+        }
+
+        private boolean isLateOnlyByItsClock(Replica replica, Replicas.Report report) {
+            return context.view().clockErrorMillis(replica.node()) > FAST_CLOCK_MILLIS
+                    && report.failure() == null
+                    && report.outputBytesPerWindow() > 0
+                    && context.view().windowsBehind(ReplicaId.of(replica), report.nextWindow()) <= 1;
+        }
+
+        /** A member that comes back needs to hear from more than half of the others. */
+        private void checkMembers(NodeId node) {
+            List<NodeId> members = state.catalog().members();
+            if (members.stream()
+                            .filter(member -> inventory.staying(member) != null)
+                            .count()
+                    <= members.size() / 2) objections.add("the catalog would lose its majority without " + node);
+        }
+    }
+}

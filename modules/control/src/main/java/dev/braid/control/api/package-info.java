@@ -1,2 +1,0 @@
-/** The operator's and analyst's requests under {@code /v1/}. */
-package dev.braid.control.api;
