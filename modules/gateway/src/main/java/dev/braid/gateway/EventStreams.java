@@ -148,6 +148,7 @@ final class EventStreams {
         private final ReplyStream reply;
         private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
         private final Set<String> unlocated = new HashSet<>();
+        private boolean flushDue;
 
         EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single, boolean withColumns) {
             this.pass = pass;
@@ -210,6 +211,23 @@ final class EventStreams {
             reply.fail(new HttpError(429, "this node holds too many windows that haven't been read"));
         }
 
+        /** A write costs a packet and its acknowledgement, so all that the queries have to say in one pass shares one. */
+        private void flushSoon() {
+            if (!reply.begun() || !reply.ready()) reply.flush();
+            else if (!flushDue) {
+                flushDue = true;
+                backend.loop().defer(this::flushWithStatuses);
+            }
+        }
+
+        private void flushWithStatuses() {
+            flushDue = false;
+            for (Subscription subscription : open.values()) if (reply.ready()) subscription.addStatusIfDueSoon();
+            boolean blocked = !reply.ready();
+            reply.flush();
+            if (blocked && reply.ready()) drained();
+        }
+
         void tellEnds(Map<String, HttpError> causes) {
             causes.forEach((query, cause) -> EventEncoder.end(query, cause, reply));
             if (open.isEmpty() && unlocated.isEmpty()) reply.end();
@@ -268,7 +286,7 @@ final class EventStreams {
 
             @Override
             public void flush() {
-                reply.flush();
+                flushSoon();
             }
 
             @Override

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,29 @@ class ClientsTest {
                 .allSatisfy(stream ->
                         assertThat(stream.windows()).containsExactly(clock.firstWindow(), clock.firstWindow()));
         assertThat(record.answers()).hasSize(3);
+    }
+
+    @Test
+    void aSharedConnectionResumesEachQueryAtItsOwnWindow() throws Exception {
+        var asked = new ConcurrentLinkedQueue<String>();
+        serve(
+                exchange -> {
+                    String queries = exchange.getRequestURI().getQuery();
+                    asked.add(queries);
+                    if (queries.contains("anomalies:" + clock.firstWindow())) reply(exchange, 200, event(0));
+                    else reply(exchange, 200, event(0).replace("anomalies", "region_health"));
+                },
+                "consoles.queries_each=2",
+                "consoles.shared=true");
+
+        try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, TOKENS, _ -> {})) {
+            assertThat(watch.finish(clock.endMillis()).subscriptions())
+                    .hasSize(4)
+                    .allSatisfy(stream -> assertThat(stream.windows()).startsWith(clock.firstWindow()));
+        }
+        assertThat(asked)
+                .contains("queries=anomalies:%d,region_health:%d"
+                        .formatted(clock.firstWindow() + 1, clock.firstWindow()));
     }
 
     private String event(int score) {

@@ -92,6 +92,22 @@ class EventStreamTest {
     }
 
     @Test
+    void theQueriesOfOneStreamShareItsWrites() throws IOException {
+        String queries = "slow:%d,same:%<d".formatted(first + 5);
+        try (Wire wire = node.connect().request("GET", "/v1/windows?queries=" + queries, READ, "")) {
+            wire.replyHead();
+            wire.chunk();
+            wire.chunk();
+            for (int tick = 0; tick < 3; tick++)
+                assertThat(wire.chunk().split("event: status")).hasSize(3);
+            node.addWindows(1, "[]");
+            String write = wire.chunk();
+            while (!write.contains("event: window")) write = wire.chunk();
+            assertThat(write.split("event: window")).hasSize(3);
+        }
+    }
+
+    @Test
     void eachQueryGetsItsEndThoughNoneCanBeServed() throws IOException {
         try (Wire wire = node.connect().request("GET", "/v1/windows?queries=other,slow:" + (first - 1), READ, "")) {
             assertThat(wire.replyHead().status()).isEqualTo(200);

@@ -212,7 +212,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
 
     @Override
     public ResultSeries feed(String query) {
-        return query.equals("slow") ? this : null;
+        return query.equals("slow") || query.equals("same") ? this : null;
     }
 
     @Override

@@ -97,6 +97,14 @@ final class Wire implements AutoCloseable {
         return null;
     }
 
+    /** What one write of the node's held. */
+    String chunk() throws IOException {
+        var chunk = new StringBuilder();
+        do chunk.append((char) bodyByte());
+        while (left > 0);
+        return chunk.toString();
+    }
+
     /** Says that nothing more will come, and returns whether the answer to that was a reset. */
     boolean hangsUpIntoReset() throws IOException {
         socket.shutdownOutput();

@@ -26,7 +26,7 @@ public final class Subscription {
     private final Queue<ResultWindow> fetched = new ArrayDeque<>(2);
     private long next;
     private long statusAtNanos;
-    private int ticksSinceStatus;
+    private long statusAtTick;
     private boolean toldStale;
     private boolean toldAnything;
     private boolean reading;
@@ -40,6 +40,12 @@ public final class Subscription {
         this.subscriber = subscriber;
         next = from;
         statusAtNanos = loop.nanos();
+        statusAtTick = owner.ticks();
+    }
+
+    /** The subscriber is about to write for another query. A status that goes with that needs no packet at the next tick. */
+    public void addStatusIfDueSoon() {
+        if (toldAnything && !cancelled && !advancing && owner.ticks() > statusAtTick) sendStatus();
     }
 
     /** Says that the subscriber is ready again. */
@@ -54,7 +60,6 @@ public final class Subscription {
     }
 
     void tick() {
-        ticksSinceStatus++;
         if (!subscriber.ready()) fetched.clear();
         advance();
     }
@@ -98,7 +103,10 @@ public final class Subscription {
             return;
         }
         boolean blocked = !subscriber.ready();
-        if (sent > 0 || statusIsDue()) sendStatusAndFlush();
+        if (sent > 0 || statusIsDue()) {
+            sendStatus();
+            subscriber.flush();
+        }
         if (isReplay() && !reading && subscriber.ready()) owner.replays.add(this, !fetched.isEmpty());
         else if (sent == WINDOWS_PER_TURN || (blocked && subscriber.ready())) resume();
     }
@@ -125,17 +133,16 @@ public final class Subscription {
      * first waits a little for the first read, which may yet turn the request into a refusal.
      */
     private boolean statusIsDue() {
-        if (ticksSinceStatus >= 2 || loop.nanos() - statusAtNanos >= STATUS_AFTER_NANOS) return true;
+        if (owner.ticks() - statusAtTick >= 2 || loop.nanos() - statusAtNanos >= STATUS_AFTER_NANOS) return true;
         return toldAnything ? overdue() != toldStale : !reading && !isReplay();
     }
 
-    private void sendStatusAndFlush() {
+    private void sendStatus() {
         toldAnything = true;
-        ticksSinceStatus = 0;
+        statusAtTick = owner.ticks();
         toldStale = overdue();
         statusAtNanos = loop.nanos();
         subscriber.status(toldStale, toldStale && next >= feed.nextWindow() ? feed.waitingFor() : List.of());
-        subscriber.flush();
     }
 
     private boolean overdue() {

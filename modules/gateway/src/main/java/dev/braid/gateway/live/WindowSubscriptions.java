@@ -26,6 +26,7 @@ public final class WindowSubscriptions {
 
     private final Set<Subscription> all = new LinkedHashSet<>();
     private boolean ticking;
+    private long ticks;
 
     public WindowSubscriptions(Loop loop) {
         this.loop = loop;
@@ -51,6 +52,10 @@ public final class WindowSubscriptions {
         return all.size();
     }
 
+    long ticks() {
+        return ticks;
+    }
+
     void remove(ResultSeries feed, Subscription subscription) {
         replays.remove(subscription);
         if (all.remove(subscription)) Objects.requireNonNull(byFeed.get(feed)).remove(subscription);
@@ -69,6 +74,7 @@ public final class WindowSubscriptions {
         ticking = true;
         loop.schedule((TICK_MILLIS - Math.floorMod(loop.wallMillis() - 1, TICK_MILLIS)) * 1_000_000, () -> {
             ticking = false;
+            ticks++;
             for (Subscription subscription : List.copyOf(all)) subscription.tick();
             replays.wake();
             if (!all.isEmpty() && !ticking) scheduleTick();

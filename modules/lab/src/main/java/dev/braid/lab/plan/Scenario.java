@@ -94,7 +94,7 @@ public record Scenario(
 
     public record Routes(int feeds, double rowsPerSecond, double burstRowsPerSecond, int burstEvery) {}
 
-    public record Consoles(int count, int sites, int queriesEach) {}
+    public record Consoles(int count, int sites, int queriesEach, boolean shared) {}
 
     public record Queries(
             List<String> lanternet,

@@ -6,6 +6,7 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.ScheduleLag;
@@ -36,7 +37,7 @@ public final class Watch implements AutoCloseable {
     private final Clock clock;
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
-    private final ConsoleStream.Desk desk;
+    private final ConsoleConnection.Desk desk;
     private final Map<ConsoleStream, Following> subscribers = new LinkedHashMap<>();
     private final SortedMap<String, Long> changedAfter = new ConcurrentSkipListMap<>();
     private final ScheduleLag lag = new ScheduleLag();
@@ -46,28 +47,34 @@ public final class Watch implements AutoCloseable {
         this.plan = plan;
         this.host = host;
         this.clock = clock;
-        desk = new ConsoleStream.Desk(loop, tokens.read(), new Answers(listener), new Findings());
+        desk = new ConsoleConnection.Desk(loop, tokens.read(), new Answers(listener), new Findings());
         lag.watch(loop);
         List<CheckedQuery> standing = CheckedQuery.standing(plan.scenario());
-        for (int console : plan.watchShares().getOrDefault(host, List.of()))
-            for (Following following : Following.of(console, plan.scenario(), standing, clock, clock.endMillis()))
-                follow(console, following);
+        Scenario.Consoles consoles = plan.scenario().consoles();
+        int together = consoles.shared() ? Math.min(consoles.queriesEach(), standing.size()) : 0;
+        for (int console : plan.watchShares().getOrDefault(host, List.of())) {
+            List<Following> all = Following.of(console, plan.scenario(), standing, clock, clock.endMillis());
+            if (together > 0) follow(console, all.subList(0, together));
+            for (Following following : all.subList(together, all.size())) follow(console, List.of(following));
+        }
     }
 
-    private void follow(int console, Following following) {
+    /** The queries share each of two connections. */
+    private void follow(int console, List<Following> queries) {
         long dice = StatelessRandom.roll(plan.scenario().seed(), console);
         List<Plan.Node> nodes = plan.siteOfConsole(console).nodes();
-        var copies = new ArrayList<ConsoleStream>();
+        var copies = new ArrayList<ConsoleConnection>();
         for (int copy = 0; copy < 2; copy++) {
-            int firstNode = StatelessRandom.below(dice, nodes.size()) + copy;
-            var subscriber =
-                    new ConsoleStream(desk, console, following.query(), following.firstWindow(), nodes, firstNode);
-            subscribers.put(subscriber, following);
-            copies.add(subscriber);
+            var streams = new ArrayList<ConsoleStream>();
+            for (Following following : queries) {
+                streams.add(new ConsoleStream(console, following.query(), following.firstWindow()));
+                subscribers.put(streams.getLast(), following);
+            }
+            copies.add(new ConsoleConnection(desk, streams, nodes, StatelessRandom.below(dice, nodes.size()) + copy));
         }
         copies.getFirst().pairWith(copies.getLast());
         for (int copy = 0; copy < 2; copy++) {
-            long at = following.atMillis()
+            long at = queries.getFirst().atMillis()
                     - StatelessRandom.below(StatelessRandom.roll(dice, copy), CONNECT_SPREAD_MILLIS);
             loop.schedule(copies.get(copy)::connect, at - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
         }

@@ -5,6 +5,7 @@ import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +29,8 @@ public final class Bottleneck {
     private final PacedLine fetchLine;
     private final PacedLine catchUpLine;
 
+    private final Metrics.Timing backlogs;
+    private long backlogAt;
     private double loss;
     private long answeredAt;
     private long queuedAt;
@@ -39,7 +42,8 @@ public final class Bottleneck {
     private long overloadedAt;
     private long usedAt;
 
-    Bottleneck(Loop loop, Nearness reach, List<RelayShare> relays, long initialSpreadNanos) {
+    Bottleneck(Loop loop, Nearness reach, List<RelayShare> relays, long initialSpreadNanos, Metrics.Timing backlogs) {
+        this.backlogs = backlogs;
         long now = loop.nanos();
 
         this.relays = relays;
@@ -60,6 +64,7 @@ public final class Bottleneck {
     long sendNext(long now) {
         boolean spareIsLive = hasRoom(now);
 
+        boolean wasIdle = liveLine.isEmpty();
         liveLine.clear();
         fetchLine.clear();
         catchUpLine.clear();
@@ -84,6 +89,8 @@ public final class Bottleneck {
             liveLine.add(flow.waitingBytes(Lane.BULK), flow.newestWindow());
             if (spareIsLive) liveLine.add(flow.waitingBytes(Lane.SPARE), Long.MIN_VALUE);
         }
+        if (wasIdle) backlogAt = now;
+        else if (liveLine.isEmpty()) backlogs.record(now - backlogAt);
         live.makeWayForCatchUp(catchUp.backlogged(now));
         live.expectLimit(now - limitedAt < LIMIT_MEMORY_NANOS);
         if (liveLine.isEmpty())

@@ -7,6 +7,7 @@ import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class Pacer {
 
     public final NodeConditions conditions;
     private final Loop loop;
+    private final Metrics.Timing backlogs;
     private final Alarm alarm;
     private final Runnable runTask = this::run;
     private final Map<Key, Bottleneck> bottlenecks = new HashMap<>();
@@ -52,8 +54,15 @@ public final class Pacer {
     private final List<Bottleneck> busy = new ArrayList<>();
     private boolean runDue;
 
-    public Pacer(Loop loop) {
+    public Pacer(Loop loop, Metrics metrics) {
         this.loop = loop;
+        backlogs = metrics.timing("braid_overlay_paced_seconds", "How long live bulk for one bottleneck took to leave");
+        metrics.gauge(
+                "braid_overlay_narrow_ways",
+                "Bottlenecks that have lately been full, and so get no guesses",
+                () -> bottlenecks.values().stream()
+                        .filter(way -> way.narrow(loop.nanos()))
+                        .count());
         conditions = new NodeConditions(loop.nanos());
 
         alarm = new Alarm(loop, runTask);
@@ -65,7 +74,7 @@ public final class Pacer {
             if (route.relays() > 0) relays.add(share(route.first()));
             if (route.relays() > 1) relays.add(share(route.second()));
             long spread = reach != Nearness.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
-            return new Bottleneck(loop, reach, relays, spread);
+            return new Bottleneck(loop, reach, relays, spread, backlogs);
         });
     }
 

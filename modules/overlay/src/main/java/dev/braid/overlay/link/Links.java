@@ -84,7 +84,7 @@ public final class Links {
         this.detours = detours;
         self = geography.self().id().code();
         stalls = new StallClock(loop, PAUSE_NANOS);
-        pacer = new Pacer(loop);
+        pacer = new Pacer(loop, platform.metrics());
         conditions = pacer.conditions;
         heldAnswers = new HeldAnswers(loop, conditions);
         loopback = new Loopback(this);

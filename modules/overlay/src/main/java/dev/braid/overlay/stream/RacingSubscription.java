@@ -217,6 +217,10 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (!calm || now - waitingSince > STUCK_NANOS || !senderSet.isSteady(cursor, RENEW_NANOS, now)) settleSoon();
     }
 
+    int rememberedDigests() {
+        return entries.size();
+    }
+
     /** Going by the last frame. */
     boolean isHeavy() {
         return heavy;

@@ -41,6 +41,13 @@ public final class Subscriptions {
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");
         platform.metrics().gauge("braid_overlay_subscriptions", "Streams that this node receives", races::size);
+        platform.metrics()
+                .gauge(
+                        "braid_overlay_remembered_digests",
+                        "All that those streams keep to drop duplicates, besides their cursors",
+                        () -> races.stream()
+                                .mapToInt(RacingSubscription::rememberedDigests)
+                                .sum());
         links.read(PacketChunk.Type.SYMBOL, (from, in) -> readSymbol(from, in, false));
         links.read(PacketChunk.Type.GUESSED_SYMBOL, (from, in) -> readSymbol(from, in, true));
         links.read(PacketChunk.Type.DIGEST, this::readDigest);
