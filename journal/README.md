@@ -172,6 +172,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
+| [backed-closes](backed-closes.md) | When a restarted member judges a closed window again |
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |

@@ -99,7 +99,7 @@ But the close already has a fingerprint, and no proof of a *loss* is needed. A s
 in both directions. A dispute's loser leaves the set at different moments at each member, so where there may be one, the number still decides.
 
 We then meant to call the rest a limit that no design removes, and could not write down the two histories. A test showed why. A member that has not heard of a new source judges the window without it, and closes on the word of a peer that has the batch.
-If that peer loses its disk, and the taker its power, the one close that is left matches what is left. That stays a known issue.
+If that peer loses its disk, and the taker its power, the one close that is left matches what is left. [Counting who backs a close](backed-closes.md) has since ended that, by neither of these.
 
 | Cure, on paper | Why not yet |
 | --- | --- |

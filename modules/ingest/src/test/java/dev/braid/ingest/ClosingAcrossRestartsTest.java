@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.store.Page;
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** What a trio has promised its sources outlives restarts and lost disks. */
@@ -93,26 +93,68 @@ class ClosingAcrossRestartsTest {
     }
 
     @Test
-    @ExpectedToFail(because = "The one close that is left has all the batches that are left", with = "its late windows")
     void norOneByAMemberThatHadNotHeardOfTheSource() {
+        long from = promiseANewSourceAWindow();
+        Batch batch = TestSite.batch("new", from, from + 1000, true, 1);
+        loseAllButTheCloseOfMember0(batch);
+        assertThat(SavingTest.late(site.run(2000).save(2, batch)))
+                .as("its late windows")
+                .isEmpty();
+    }
+
+    @Test
+    void norIfTheSourceSendsTwoLostBatchesAgainSecondsApart() {
+        long from = promiseANewSourceAWindow();
+        Batch first = TestSite.batch("new", from, from + 500, false, 1);
+        Batch second = TestSite.batch("new", from + 500, from + 1000, true, 1);
+        loseAllButTheCloseOfMember0(first, second);
+        var receipts = new ArrayList<SaveOutcome>();
+        site.run(2000).send(2, TestSite.STREAM, first, receipts::add);
+        assertThat(SavingTest.late(site.run(2000).save(2, second))).isEmpty();
+        assertThat(SavingTest.late(site.run(100).save(2, first))).isEmpty();
+    }
+
+    /** The others are still merging, so the copy that is left came after every close. */
+    @Test
+    void norIfItsResendComesBeforeTheWindowIsJudgedAgain() {
+        long from = promiseANewSourceAWindow();
+        Batch batch = TestSite.batch("new", from, from + 1000, true, 1);
+        loseAllButTheCloseOfMember0(batch);
+        site.send(0, TestSite.STREAM, batch, _ -> {});
+        for (int tries = 0; tries < 20; tries++) site.run(10).send(0, TestSite.STREAM, batch, _ -> {});
+        assertThat(SavingTest.late(site.run(2000).save(2, batch))).isEmpty();
+    }
+
+    @Test
+    void norIfAnotherSourcesBatchIsVeryLong() {
+        long from = promiseANewSourceAWindow();
+        Batch batch = TestSite.batch("new", from, from + 1000, true, 1);
+        site.save(1, TestSite.batch("long", from - 9000, from + 1000, true, 1));
+        loseAllButTheCloseOfMember0(batch);
+        assertThat(SavingTest.late(site.run(2000).save(2, batch))).isEmpty();
+    }
+
+    /** Member 0 doesn't hear of it. Returns the window's start. */
+    private long promiseANewSourceAWindow() {
         for (int i = 0; i < 6; i++) site.addProbe(1, false);
         long from = Windows.startMillis(site.run(15_000).runToPhase(300).window());
         site.wires.cut(site.ids.get(2), site.ids.get(0));
         var receipt = (SaveOutcome.Saved) site.save(2, TestSite.batch("new", from - 1, from, false, 0));
         assertThat(receipt.openFromMillis()).isEqualTo(from);
-        Batch batch = TestSite.batch("new", from, from + 1000, true, 1);
+        return from;
+    }
+
+    private void loseAllButTheCloseOfMember0(Batch... batches) {
         site.runToPhase(990).world.machines().forEach(machine -> machine.disk().syncNanos = 80_000_000);
         site.machine(0).disk().syncNanos = 1_000_000;
-        site.run(60).send(2, TestSite.STREAM, batch, _ -> {});
+        site.run(60);
+        for (Batch batch : batches) site.send(2, TestSite.STREAM, batch, _ -> {});
         site.run(30).machine(2).losePower();
         site.machine(1).kill();
         site.machine(1).disk().wipe();
         site.heal();
         site.world.machines().forEach(machine -> machine.disk().syncNanos = 1_000_000);
         site.world.machines().forEach(Machine::start);
-        assertThat(SavingTest.late(site.run(2000).save(2, batch)))
-                .as("its late windows")
-                .isEmpty();
     }
 
     /** Member 0 is dead. */

@@ -31,7 +31,7 @@ class DecoderFuzzTest {
         var ballot = new Ballot(2, 5);
         var reported =
                 new AcceptorState(1000, Acceptor.<Seal>blank().accept(ballot, seal), seal.batches(), seal.missing());
-        var greeting = new Greeting(List.of(new NodeId("a")), new Frontiers(3, 2, 1), List.of(reported));
+        var greeting = new Greeting(List.of(new NodeId("a")), new Frontiers(3, 2, 1), 3, List.of(reported));
         var saved = new ExportOutcome.SavedBatch(TestSite.batch("a", 1, 2, false, 1), List.of(0L));
         fuzz(label::write, Label::read);
         fuzz(out -> reported.write(out, true), AcceptorState::read);

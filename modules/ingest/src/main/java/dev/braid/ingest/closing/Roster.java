@@ -59,6 +59,7 @@ public final class Roster {
     private final SealedWithout sealedWithout;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private long nameBytes;
+    private long rebuiltAt;
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private final long[] peersJudgedBefore = new long[2];
@@ -215,6 +216,7 @@ public final class Roster {
     public void rebuild(Store store, long nowMillis) {
         sources.clear();
         nameBytes = 0;
+        rebuiltAt = availability.nowAt();
         awaited.clear();
         checked = checkedHere = 0;
         var labels = new ArrayList<Label>();
@@ -326,10 +328,15 @@ public final class Roster {
         for (Source source : List.copyOf(awaited)) if (isLeftBehind(source, window)) lapse(source, window - 1);
     }
 
-    /** Expects nothing more from a source up to a window, but goes on awaiting it after that. */
+    /**
+     * Expects nothing more from a source up to a window, but goes on awaiting it after that. In a window that is judged again, the source first
+     * has its long lease to send all that it had under way.
+     */
     public void forgive(SourceId id, long throughWindow) {
-        Source source = sources.get(id);
-        if (source != null) source.since = Math.max(source.since, Windows.endMillis(throughWindow));
+        if (!(sources.get(id) instanceof Source source)) return;
+        boolean isJudgedAgain = ledger.countsFrom() < Math.min(ledger.closedBefore(), throughWindow + 1);
+        if (isJudgedAgain && availability.uptimeMillisSince(rebuiltAt) < source.lease.longMillis()) return;
+        source.since = Math.max(source.since, Windows.endMillis(throughWindow));
     }
 
     /** Stops waiting for every source that is not sending now, and returns how many those are. */

@@ -10,6 +10,7 @@ import dev.braid.ingest.link.Watchdog;
 import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.seal.Votes;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
@@ -99,6 +100,10 @@ public final class Recovery {
     private final Recopying recopying;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
+
+    /** What each peer {@linkplain Votes#backedBefore backed} when its batches were merged. */
+    private final long[] backedBefore = new long[2];
+
     private final BooleanSupplier doubtsCatalog;
     private Brief brief = new Brief(List.of(), false, 0, List.of(), 0, 0);
     private Phase phase = Phase.GREETING;
@@ -279,6 +284,7 @@ public final class Recovery {
         // The absent peer has the only copy of what it saved with this member, whose windows would be sealed again.
         if (isBlank() && !isBlank(peers.other(absent))) return null;
         doWithout(absent);
+        backedBefore[absent.slot()] = Long.MAX_VALUE;
         return absent.id();
     }
 
@@ -300,7 +306,9 @@ public final class Recovery {
         refill.tell(peer);
         refill.provenance.tell(peer);
         refill.highWater.tell(peer);
-        new Greeting(brief.members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
+        Votes votes = agreement.votes();
+        new Greeting(brief.members, ledger.progress(), votes.backedBefore(), votes.undecided())
+                .write(peer.send(Item.GREETING));
     }
 
     public void receive(TrioPeer peer, Greeting greeting) {
@@ -348,7 +356,7 @@ public final class Recovery {
         }
         if (phase == Phase.SYNCING || phase == Phase.PREPARED) agreement.advance();
         if (phase == Phase.SYNCING && store.log().reached(readyTicket)) enter(Phase.PREPARED);
-        if (phase == Phase.PREPARED && !brief.isHeir) becomeReady();
+        if (phase == Phase.PREPARED && !brief.isHeir && agreement.votes().judgeUnbackedAgain()) becomeReady();
     }
 
     private void enter(Phase next) {
@@ -372,7 +380,8 @@ public final class Recovery {
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
         if (!merged[0] || !merged[1] || awaitsCatalog() || !loop.clock().isSettled()) return false;
         agreement.advance();
-        return noteGap();
+        long backedByBoth = Math.min(ledger.closedBefore(), Math.min(backedBefore[0], backedBefore[1]));
+        return noteGap() && agreement.votes().backBefore(backedByBoth);
     }
 
     /** False while no peer has agreed to it. */
@@ -398,7 +407,6 @@ public final class Recovery {
         enter(Phase.READY);
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", brief.members, ledger.sealedBefore());
-        agreement.votes().reconsiderBaselessCloses();
         roster.rebuild(store, peers.siteMillis());
         for (TrioPeer peer : peers) {
             peer.send(Item.STATUS);
@@ -603,6 +611,7 @@ public final class Recovery {
             // The peer's votes can be taken on only now that their batches are here.
             if (!isReady() && !inherit(peer)) return;
             merged[peer.slot()] = true;
+            backedBefore[peer.slot()] = Objects.requireNonNull(side.greeting).backedBefore();
             if (takesHistory) history.mergedAtStart(peer, true);
             peer.caughtUp(true);
             roster.skippedTo(skippedTo);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Where a member stands on a window that it has closed. It is request and answer in one: a peer that hears of a higher
  * promise joins it, and one that hears of a vote casts the same.
  *
- * @param onTime on disk and in greetings only {@link Instance#closedWith}, which older releases leave out
+ * @param onTime left out on disk and in greetings
  * @param missing the sources that the member gave up on
  */
 public record AcceptorState(

@@ -127,10 +127,16 @@ public final class Agreement {
         Instance instance = votes.instance(window);
         instance.missing = missing;
         if (firstJudged == Long.MAX_VALUE) firstJudged = Windows.of(peers.siteMillis());
-        instance.plain = missing.isEmpty() && window > firstJudged + INHERITED_WINDOWS;
+        instance.plain = missing.isEmpty()
+                && window > firstJudged + INHERITED_WINDOWS
+                && peers.get(0).status().ready()
+                && peers.get(1).status().ready();
     }
 
-    /** Whether this member has only batches to add to a window's seal, and no earlier life of it had any. */
+    /**
+     * Whether this member has only batches to add to a window's seal, no earlier life of it had any, and no peer that is merging has been
+     * told that the window is open here.
+     */
     public boolean isPlain(long window) {
         Instance instance = votes.instances.get(window);
         return instance != null && instance.plain;
@@ -166,7 +172,7 @@ public final class Agreement {
         Instance instance = votes.instance(reported.window());
         if (!instance.anyPeerClosed()) instance.changedAtNanos = loop.nanos();
         instance.sides[peer.slot()].reported = reported;
-        instance.sides[peer.slot()].plain |= plain;
+        instance.sides[peer.slot()].plain = plain;
         instance.sides[peer.slot()].heldThere = alsoHeld;
     }
 
@@ -180,7 +186,10 @@ public final class Agreement {
 
     /** A session has begun or ended: nothing that was said in an earlier one counts. */
     public void forget(TrioPeer peer) {
-        for (Instance instance : votes.instances.values()) instance.sides[peer.slot()] = new Instance.Side();
+        for (Instance instance : votes.instances.values()) {
+            instance.sides[peer.slot()] = new Instance.Side();
+            instance.plain &= ledger.isClosed(instance.window);
+        }
     }
 
     /** What the seals, and this member's votes on them, say of a batch. Null while a seal has to be fetched. */
@@ -276,7 +285,7 @@ public final class Agreement {
                 if (isInARound(instance.sides[peer.slot()].reported)) tellDecided(instance, peer);
             return;
         }
-        for (TrioPeer peer : peers) follow(instance, peer);
+        if (isNext(instance.window)) for (TrioPeer peer : peers) follow(instance, peer);
         if (instance.window >= ledger.countsFrom()) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
@@ -287,6 +296,13 @@ public final class Agreement {
         Seal vote = instance.state.value();
         if (vote != null && (votedAlike(instance, 0) || votedAlike(instance, 1))) decide(instance, vote);
         else if (!mayBecomeUnanimous(instance)) retry(instance);
+    }
+
+    /** A vote closes the earlier windows too, so none of those may still be waiting for a source. */
+    private boolean isNext(long window) {
+        for (long earlier = ledger.countsFrom(); earlier < window; earlier++)
+            if (!(votes.instances.get(earlier) instanceof Instance instance && instance.decided != null)) return false;
+        return true;
     }
 
     /** A long batch may overlap one that this member endorsed in a window which it has not merged since its start. */

@@ -64,10 +64,6 @@ public final class BatchSet {
         return size;
     }
 
-    BatchSet withoutKeys() {
-        return new BatchSet(fingerprint, size, null);
-    }
-
     boolean hasKeys() {
         return encoded != null;
     }

@@ -49,9 +49,8 @@ final class Instance {
     @Nullable
     BatchSet heldEarly;
 
-    /** The largest on-time set that a member is known to have closed with, in this life or another, without its keys. */
-    @Nullable
-    BatchSet closedWith;
+    /** How many batches counted when this member {@linkplain Votes#backedBefore backed} its close. */
+    int backedWith = Votes.UNBACKED;
 
     /** The ballot that this member is proposing with. */
     @Nullable
@@ -75,10 +74,5 @@ final class Instance {
 
     boolean anyPeerClosed() {
         return sides[0].reported != null || sides[1].reported != null;
-    }
-
-    /** For the disk, or a greeting. */
-    AcceptorState report(Acceptor<Seal> acceptor) {
-        return new AcceptorState(window, acceptor, closedWith, missing);
     }
 }

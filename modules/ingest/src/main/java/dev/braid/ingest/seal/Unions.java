@@ -43,13 +43,6 @@ final class Unions {
         return count;
     }
 
-    /** Whether a batch of a window has a rival, or may have one in the windows that are not merged. */
-    boolean mayHaveLosers(long window, long mergedFrom) {
-        return store.batchesIn(window).stream()
-                .map(Entry::label)
-                .anyMatch(batch -> batch.firstWindow() < mergedFrom || store.hasOverlaps(batch));
-    }
-
     /** Whether a set has a batch that has lost a dispute, in which case no seal is or will be that set. */
     boolean hasLoser(BatchSet set) {
         return disputes.liveLosers().stream().anyMatch(set::contains);

@@ -2,6 +2,7 @@ package dev.braid.ingest.seal;
 
 import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.cluster.paxos.Ballot;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -12,10 +13,11 @@ import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** A member's promises and votes on the undecided windows, which it keeps on disk and a starting peer inherits. */
 public final class Votes {
+    static final int UNBACKED = -1;
+
     final TreeMap<Long, Instance> instances = new TreeMap<>();
 
     private final Loop loop;
@@ -40,20 +42,39 @@ public final class Votes {
                 if (label.kind() != Label.Kind.VOTE || label.firstWindow() < ledger.sealedBefore()) continue;
                 byte[] bytes = store.read(entry);
                 if (bytes == null) continue;
-                AcceptorState reported = AcceptorState.read(new WireReader(bytes));
+                var in = new WireReader(bytes);
+                AcceptorState reported = AcceptorState.read(in);
                 Instance instance = instance(reported.window());
                 instance.state = reported.acceptor();
                 instance.missing = reported.missing();
-                instance.closedWith = reported.onTime();
+                // Releases up to 0.6 stood behind every close.
+                instance.backedWith = in.remaining() == 0 ? 0 : (int) in.signedVarint();
                 ledger.closeBefore(reported.window() + 1);
             }
+        boolean hasLostABatch = false;
+        for (Instance instance : instances.values()) {
+            hasLostABatch |= unions.storedOnTime(instance.window) < instance.backedWith;
+            if (hasLostABatch && instance.backedWith != UNBACKED) {
+                instance.backedWith = UNBACKED;
+                change(instance, instance.state);
+            }
+        }
+    }
+
+    /** This member <i>backs</i> its closes of the earlier windows: its disk has the batches that they rested on. */
+    public long backedBefore() {
+        long window = ledger.sealedBefore();
+        for (Instance instance : instances.values())
+            if (instance.backedWith != UNBACKED) window = Math.max(window, instance.window + 1);
+        return window;
     }
 
     /** Everything that a starting peer must not go back on. */
     public List<AcceptorState> undecided() {
         var states = new ArrayList<AcceptorState>();
         for (Instance instance : instances.values())
-            if (instance.state.promised().isAbove(Ballot.NONE)) states.add(instance.report(instance.state));
+            if (instance.state.promised().isAbove(Ballot.NONE))
+                states.add(new AcceptorState(instance.window, instance.state, null, instance.missing));
         return states;
     }
 
@@ -65,7 +86,6 @@ public final class Votes {
         if (reported.window() < ledger.sealedBefore()) return true;
         Instance instance = instance(reported.window());
         if (instance.missing.isEmpty()) instance.missing = reported.missing();
-        if (size(reported.onTime()) > size(instance.closedWith)) instance.closedWith = reported.onTime();
         Seal vote = reported.acceptor().value();
         Acceptor<Seal> merged = vote != null && unions.holdsAll(reported.window(), vote.batches())
                 ? instance.state.merge(reported.acceptor())
@@ -82,25 +102,45 @@ public final class Votes {
         }
     }
 
+    /** Backs the inherited closes that both peers did, whose batches are here by now. False if out of room. */
+    public boolean backBefore(long window) {
+        for (long each = backedBefore(); each < window; each++)
+            if (!write(instance(each), instance(each).state, unions.storedOnTime(each))) return false;
+        return true;
+    }
+
     /**
-     * A close may outlive an unacknowledged batch that it rested on. The last windows that may have lost one are judged again, and
-     * so wait for its source. That is safe only if a close differs from what the merge has found: a seal that needed no vote had
-     * just its batches on all three disks, and any other takes account of the votes.
+     * A close may outlive an unacknowledged batch that it rested on. So the windows that this member doesn't back are judged again, and wait
+     * for their sources. None was sealed without a vote, or it or both its peers would back it, and any other seal takes account of the
+     * votes. {@code CloseModel} has the argument. False if out of room.
      */
-    public void reconsiderBaselessCloses() {
-        long window = ledger.closedBefore();
-        while (window > ledger.sealedBefore() && differsFromItsClose(window - 1)) window--;
-        ledger.judgeAgainFrom(window);
+    public boolean judgeUnbackedAgain() {
+        long first = Math.min(backedBefore(), ledger.closedBefore());
+        for (long window = first; window < ledger.closedBefore(); window++)
+            for (Entry entry : List.copyOf(store.batchesIn(window))) {
+                Label batch = entry.label();
+                if (batch.marks().countsFrom() <= window || !(store.content(entry) instanceof Content content))
+                    continue;
+                if (!store.log().hasRoomForAwaitedBatch(content.roomBytes())) return false;
+                store.add(batch.with(batch.source(), batch.marks().countingFrom(window)), content);
+            }
+        ledger.judgeAgainFrom(first);
+        return true;
     }
 
     /** Writes a new promise or vote, and closes the window with it. False if out of room. */
     boolean change(Instance instance, Acceptor<Seal> state) {
+        boolean isClosed = ledger.isClosed(instance.window);
+        return write(instance, state, isClosed ? instance.backedWith : unions.storedOnTime(instance.window));
+    }
+
+    private boolean write(Instance instance, Acceptor<Seal> state, int backedWith) {
         var out = new WireWriter();
-        BatchSet closingWith = ledger.isClosed(instance.window) ? null : unions.onTime(instance.window);
-        if (closingWith != null) instance.closedWith = closingWith.withoutKeys();
-        instance.report(state).write(out, true);
+        new AcceptorState(instance.window, state, null, instance.missing).write(out, true);
+        out.signedVarint(backedWith);
         if (!store.log().hasRoom(out.size())) return false;
-        if (closingWith != null) instance.onTime = closingWith;
+        instance.backedWith = backedWith;
+        if (!ledger.isClosed(instance.window)) instance.onTime = unions.onTime(instance.window);
         ledger.closeBefore(Math.max(ledger.closedBefore(), instance.window + 1));
         store.add(Label.of(Label.Kind.VOTE, instance.window), out.toBytes());
         instance.state = state;
@@ -129,18 +169,5 @@ public final class Votes {
 
     Instance instance(long window) {
         return instances.computeIfAbsent(window, _ -> new Instance(window, loop.nanos()));
-    }
-
-    private boolean differsFromItsClose(long window) {
-        if (!(instances.get(window) instanceof Instance instance && instance.closedWith instanceof BatchSet closedWith))
-            return false;
-        // The loser of a dispute leaves a set at some members before their closes, and at others after.
-        return unions.mayHaveLosers(window, ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS)
-                ? unions.storedOnTime(window) < closedWith.size()
-                : !unions.onTime(window).matches(closedWith);
-    }
-
-    private static int size(@Nullable BatchSet set) {
-        return set == null ? 0 : set.size();
     }
 }

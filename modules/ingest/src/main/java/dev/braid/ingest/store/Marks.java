@@ -15,6 +15,10 @@ public record Marks(long countsFrom, long ownFrom, long awaitedFrom) {
     public static final long NEVER = -1;
     static final Marks NONE = new Marks(0, 0, NEVER);
 
+    public Marks countingFrom(long window) {
+        return new Marks(window, ownFrom, awaitedFrom);
+    }
+
     static Marks read(WireReader in, long base) {
         return new Marks(base + in.signedVarint(), base + in.signedVarint(), base + in.signedVarint());
     }

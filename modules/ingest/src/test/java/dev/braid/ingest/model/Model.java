@@ -58,10 +58,9 @@ final class Model {
         Member me = state.members[self];
         if (mayStore(me) && !me.holds()) step(self, (_, next) -> next.mark = me.closed ? State.LATE : State.ON_TIME);
         if (!isReady(me)) return;
-        // A difference in some other batch shows that there was no unanimous seal, as State.misleads checks for this
-        // one.
+        // CloseModel shows how a member knows that there was no unanimous seal.
         boolean judgesAgain = me.reborn && me.closed && !(state.unanimous && has(Rule.JUDGE_AGAIN_ONLY_AFTER_A_LOSS));
-        if (judgesAgain && !me.holds()) step(self, (_, next) -> next.mark = State.INHERITED);
+        if (judgesAgain && !me.counts()) step(self, (_, next) -> next.mark = State.INHERITED);
         if (!me.closed && me.promised > 0) step(self, (_, next) -> next.closed = true);
         for (int owner = 0; owner <= self && owner < standingBallots && me.promised == 0; owner++) {
             int ballot = owner + 1;
@@ -268,7 +267,5 @@ final class Model {
         long packed = state.pack();
         if (!frontier.add(packed)) return;
         if (violation == null) violation = state.violation();
-        // Not a promise, so it must not pass for the harm of dropping a rule.
-        if (violation == null && rules.size() == Rule.values().length && state.misleads()) violation = "a false loss";
     }
 }

@@ -29,6 +29,21 @@ class ModelTest {
     }
 
     @Test
+    void aCloseThatOutlivesItsBatchMakesNoSourceLate() {
+        var model = new CloseModel(EnumSet.allOf(CloseModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes)
+                .containsExactly("sealed after two lost disks", "sealed without a vote", "waits for the source");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCloseGoesWrongWithout(CloseModel.Rule rule) {
+        assertThat(new CloseModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
     void ofTwoOverlappingBatchesOneIsDroppedAndNeverOneThatCounts() {
         var model = new OverlapModel(EnumSet.allOf(OverlapModel.Rule.class));
         assertThat(model.explore()).isNull();

@@ -79,13 +79,6 @@ final class State {
         return (onTimeReceipt || sealedWith) && !held ? "a batch is lost" : null;
     }
 
-    /** Whether a merged member's set differs from a seal that needed no vote, which it would take for proof of none. */
-    boolean misleads() {
-        for (Member member : members)
-            if (unanimous && member.pulled == BOTH && member.counts() != sealedWith) return true;
-        return false;
-    }
-
     long pack() {
         long flags = bit(diskLost)
                 | bit(restarted) << 1
