@@ -169,7 +169,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [upgrade-step](upgrade-step.md) | One step that converts old data and plans every query again, so that nodes know one format |
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
 | [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |
-| [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
+| [read-checks](read-checks.md) | Giving the SQL engine only the very bytes that were verified |
 | [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
 | [backed-closes](backed-closes.md) | When a restarted member judges a closed window again |

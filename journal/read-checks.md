@@ -9,15 +9,44 @@ gave ten wrong answers of ten (`checks/regressions/history/rot-in-older-parquet-
 | Parquet's encryption, whose tags cover all that | No. Other engines must read the files as they are. |
 | Serve the files to DuckDB through our own reader | Its Java driver has no file systems, and HTTP needs an extension and a network. |
 | Guess the ranges from the question's columns and conditions | That repeats DuckDB's pruning, and is wrong as soon as that changes. |
-| **Ask DuckDB what it read** | Chosen. Its `FileSystem` log has each read's file, place and length. The engine verifies those ranges before it gives an answer or an error. |
+| **Ask DuckDB what it read** | Chosen until 0.7. Its `FileSystem` log has each read's file, place and length. The engine verifies those ranges before it gives an answer or an error. |
 
 The checksums are a CRC-32 for each 4 KiB and one for the footer, which adds 0.1%. They lie in the file, just before the footer, where no reader looks. So they travel with each copy and expire with it.
 A file beside it would have needed a life of its own. The first question after a restart no longer reads every file that it links, either.
 
 On a mismatch the node verifies the whole file, sets it aside, and runs the question again. That finds the rows in the log or at another member, or names the gap. Its other files are scrubbed next.
 
-`ReadCheckTest` flips bits all over a file, and would also fail if a later DuckDB stopped logging its reads. What is left: the check reads the page cache a moment after DuckDB did.
-A disk that returns a wrong bit only once, for a page that is evicted within that question, [can go unseen](bugs/bit-misread-once.md).
+That check read the page cache a moment after DuckDB did. So a disk that returned a wrong bit only once, for a page that was evicted within the question, [went unseen](bugs/bit-misread-once.md).
+
+## Serving the reads (0.7)
+
+**The rule: a reader gets only the very bytes that were verified.** `CheckedFile` reads into memory, verifies there, and copies out. Nothing else reads a piece's content, so no check is followed by a second read that is believed.
+
+| Option | Verdict |
+| --- | --- |
+| zstd's checksum in each page | Built first, as `PageSums`, and now deleted. It covered neither footers, page headers and filters, nor spools, nor older files. It also copied each packed file. |
+| A file system of ours in DuckDB | We listed the 1,347 symbols of 2.0.0's library. Both C APIs can use a file system, and neither can register one. |
+| FUSE | It needs a device and a privilege that containers lack. |
+| Verified copies in sealed memory, some files at a time | Not built. A join or a sort needs all files in one statement, and a look-up would read a whole month: 534 MB in the benchmark below. |
+| Parquet's encryption | Not built. Other programs must read the files, and it covers neither spools nor older files. |
+| Our own reader as a table function | Not built, though we had called it the way to go. It would have to prune, filter and decode as DuckDB does, for two writers' encodings and for JSON. |
+| **Stand in for DuckDB's `read` and `pread`** | Chosen. We had dismissed it as a patch for one platform, but Braid needs Linux anyway, and it takes no native code of ours. |
+
+`Imports` finds the library's table of imports, and `FileCalls` puts four Java methods there. Only the engine's own process is touched. If a later DuckDB lacks one of those imports, the engine doesn't start.
+If it reads in another way, `MisreadTest` fails. The library for arm64 has the same imports in a writable table, by `readelf`, but was not run. Engines no longer start on macOS, where the driver alone would work.
+
+No file format has changed. There are three sources of checksums:
+
+| Bytes | Verified against |
+| --- | --- |
+| A Parquet file's body | Its block sums, which are read with the blocks. If either is misread, they differ. |
+| A footer, or a spool | These have one sum for the whole. A first pass verifies it, and sums each 128 KiB of the same bytes. Later reads must match those. |
+| What DuckDB writes while it packs | Sums that are taken in `write` and `pwrite`, from its own buffers. |
+
+**Writers had the same fault, and theirs lasted.** Block sums, and the sum in a spool's name, were taken from what was read back, so they could vouch for a misread bit for good. Each now comes from the bytes that were written.
+DuckDB's spill files turned out to have no checksums either: with bits flipped in them, a sum raised no error. A table's rows went to the engine with no checksum at all. A trio's part is a database of DuckDB's own, which verifies its blocks in memory, so it is left to that.
+
+This deleted `ReadCheck`, `PageSums`, and the node's own passes over spools before a question and over all files before packing. Results are packed with Snappy again, as in 0.6.
 
 ## The same fault elsewhere
 

@@ -3,6 +3,8 @@ package dev.braid.history;
 import dev.braid.frame.Schema;
 import dev.braid.history.job.Caps;
 import dev.braid.history.store.*;
+import dev.braid.history.sums.*;
+import java.nio.ByteBuffer;
 import java.nio.file.*;
 import java.sql.*;
 import java.time.Duration;
@@ -36,7 +38,9 @@ public class HistorySpeed {
             for (long from = FROM; from < TO; from += DAY / 2) {
                 Path raw = directory.resolve("raw/" + from + ".parquet"), link = directory.resolve("link");
                 duck.execute("COPY (" + rows(from, from + DAY / 2) + ") TO '" + raw + "'");
-                dev.braid.history.parquet.BlockSums.addTo(raw);
+                var written = CheckedFile.empty();
+                written.wrote(ByteBuffer.wrap(Files.readAllBytes(raw)), 0);
+                BlockSums.addTo(raw, written);
                 int shape = SpoolWriter.shapeOf(Schema.parse(COLUMNS));
                 archive.install(Files.createLink(link, raw), new Piece(new Span(from, from + DAY / 2), 1, shape, Archive.checksumOf(raw), Piece.Format.PARQUET), List.of());
             }

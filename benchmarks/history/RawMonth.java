@@ -16,7 +16,7 @@ public class RawMonth {
         var archives = new Archives(Files.createDirectories(Path.of(arguments[0], "a")));
         archives.belongTo(1);
         var stream = StreamDefinition.withDefaultGraces("s", Measurements.SCHEMA).withRetention(31 * 86_400, 0);
-        var past = new RowPast(stream, new Trio("a", "a", List.of()), new Site("a", "region-a", null, List.of(), true, List.of(), List.of()), Span.ALWAYS, 0, 86_400);
+        var past = new RowPast(stream, new Trio("a", "a", List.of()), new Site("a", "region-a", null, List.of(), true, List.of(), List.of()), false, Span.ALWAYS, 0, 86_400);
         Archive archive = archives.of(past.shelf());
         if (archive.pieces().isEmpty()) {
             try (var piece = new OpenPiece(past, start, archives.newScratch())) {

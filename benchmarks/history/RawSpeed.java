@@ -17,7 +17,7 @@ public class RawSpeed {
         var archives = new Archives(Files.createDirectories(Path.of(arguments[0], "a")));
         archives.belongTo(1);
         var stream = StreamDefinition.withDefaultGraces("s", Measurements.SCHEMA).withRetention(86_400, 0);
-        var past = new RowPast(stream, new Trio("a", "a", List.of()), new Site("a", "region-a", null, List.of(), true, List.of(), List.of()), Span.ALWAYS, 0, 86_400);
+        var past = new RowPast(stream, new Trio("a", "a", List.of()), new Site("a", "region-a", null, List.of(), true, List.of(), List.of()), false, Span.ALWAYS, 0, 86_400);
         Archive archive = archives.of(past.shelf());
         if (archive.pieces().isEmpty())
             LongStream.range(0, 3L * minutes).parallel().map(piece -> start + 20 * piece).forEach(from -> {

@@ -71,32 +71,6 @@ class KeepingTest {
     }
 
     @Test
-    void aReaderNoticesAMisreadValueByItself() throws Exception {
-        try (var cluster = new TestCluster(directory, FIRST);
-                var reader = DriverManager.getConnection("jdbc:duckdb:")) {
-            cluster.next = START + HOUR + 5;
-            cluster.start("a");
-            awaitFiles("a", span(0, HOUR));
-            await(() -> files("a").getFirst().toString().endsWith(".parquet"));
-            Path file = files("a").getFirst();
-            // Each column's last page ends with its checksum, and the bytes before that are values.
-            var ends = reader.createStatement()
-                    .executeQuery("SELECT coalesce(dictionary_page_offset, data_page_offset) + total_compressed_size"
-                            + " FROM parquet_metadata('" + file + "')");
-            int columns = 0;
-            while (ends.next()) {
-                byte[] bytes = Files.readAllBytes(file);
-                bytes[ends.getInt(1) - 5] ^= 1;
-                Path misread = Files.write(directory.resolve("misread-" + columns++), bytes);
-                assertThatThrownBy(() -> reader.createStatement()
-                                .execute("SELECT max(COLUMNS(*)::TEXT) FROM read_parquet('" + misread + "')"))
-                        .hasMessageContaining("ZSTD");
-            }
-            assertThat(columns).isGreaterThan(5);
-        }
-    }
-
-    @Test
     void aNodeSaysWhatItLacksAndFetchesItOnceAPeerIsBack() throws Exception {
         try (var cluster = new TestCluster(directory, FIRST)) {
             cluster.next = START + 600;

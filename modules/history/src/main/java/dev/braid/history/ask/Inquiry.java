@@ -134,11 +134,13 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
             Split split = null;
             List<List<String>> partFiles = List.of();
             if (readsRawRows) {
-                List<Job.Relation> empty = relations.gather(
-                        new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker),
-                        scratch.inner(0),
-                        effort);
-                split = seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
+                var columns = new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker);
+                split = Damaged.avoiding(relations.archives(), () -> {
+                    try (Scratch files = scratch.inner(0)) {
+                        List<Job.Relation> empty = relations.gather(columns, files, effort);
+                        return seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
+                    }
+                });
                 seat.leave();
                 if (!knowsAllSites) requireAllNamed(split, catalog);
                 partFiles = fromSites(split, text, catalog, scratch);

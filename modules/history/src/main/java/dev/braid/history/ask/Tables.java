@@ -17,6 +17,7 @@ import dev.braid.operators.plan.TableDefinition;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -43,14 +44,18 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
 
     Job.Relation withRows(KeyedTable table, Asker asker, Scratch scratch) throws IOException, InterruptedException {
         Schema columns = table.definition().columns();
-        Path file = scratch.file(new Piece(ONE_WINDOW, 0, SpoolWriter.shapeOf(columns), 0, Piece.Format.JSONL).name());
-        try (var out = new SpoolWriter(file, columns)) {
+        Path draft = scratch.file("table");
+        try (var out = new SpoolWriter(draft, columns)) {
             writeInLines(rowsOf(table), out);
+            var piece = new Piece(ONE_WINDOW, 0, SpoolWriter.shapeOf(columns), out.finish(), Piece.Format.JSONL);
+            return relation(
+                    table,
+                    asker,
+                    List.of(Files.move(draft, scratch.file(piece.name())).toString()));
         } catch (Unanswered refusal) {
             // The reason may name nodes.
             throw asker.isTenant() ? unavailable(table, "ask again later") : refusal;
         }
-        return relation(table, asker, List.of(file.toString()));
     }
 
     /** An engine reads a line whole, and takes none that is longer than a window's. */

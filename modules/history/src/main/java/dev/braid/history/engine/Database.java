@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
-import java.util.function.Consumer;
-import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
@@ -128,22 +126,11 @@ final class Database implements AutoCloseable {
     /** A statement's first column. */
     List<String> values(String sql) throws SQLException {
         var values = new ArrayList<String>();
-        forEachValue(connection, sql, values::add);
-        return values;
-    }
-
-    /** The same, outside any transaction that is open or has failed. */
-    void forEachValueAside(String sql, Consumer<String> action) throws SQLException {
-        try (Connection another = connection.unwrap(DuckDBConnection.class).duplicate()) {
-            forEachValue(another, sql, action);
-        }
-    }
-
-    private static void forEachValue(Connection connection, String sql, Consumer<String> action) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(sql);
+        try (PreparedStatement statement = prepare(sql);
                 ResultSet rows = statement.executeQuery()) {
-            while (rows.next()) action.accept(rows.getString(1));
+            while (rows.next()) values.add(rows.getString(1));
         }
+        return values;
     }
 
     /** The first value of a statement's first row. */

@@ -59,9 +59,10 @@ public final class EngineMain {
             parser = new Database(memoryBytes, 1);
             Native.load();
         }
+        FileCalls.install();
         Macros.createAll(parser);
         parser.confineTo(null);
-        next = newDatabase(memoryBytes, threads);
+        next = new Database(memoryBytes, threads);
     }
 
     public static void main(String[] arguments) throws IOException, SQLException, InterruptedException {
@@ -85,14 +86,8 @@ public final class EngineMain {
             send(reply);
             if (job instanceof Job.Check) continue;
             next.close();
-            next = newDatabase(memoryBytes, threads);
+            next = new Database(memoryBytes, threads);
         }
-    }
-
-    private static Database newDatabase(long memoryBytes, int threads) throws SQLException {
-        var database = new Database(memoryBytes, threads);
-        database.execute(ReadCheck.BEGIN);
-        return database;
     }
 
     private static WireWriter reply(EngineProcess.Reply kind) {
@@ -126,12 +121,13 @@ public final class EngineMain {
         return reply(EngineProcess.Reply.REFUSAL).u8(refusal.why().ordinal()).text(refusal.reason());
     }
 
-    /** Damage overrules an error too, since it may be the cause. */
     private void runVerified(Job job, WireWriter result) throws SQLException, IOException {
-        try {
-            run(job, result);
-        } finally {
-            if (!(job instanceof Job.Check)) ReadCheck.verify(next, threads);
+        try (JobFiles files = JobFiles.begin(job instanceof Job.Pack)) {
+            try {
+                run(job, result);
+            } finally {
+                files.requireSound();
+            }
         }
     }
 

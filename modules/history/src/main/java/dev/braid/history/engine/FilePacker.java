@@ -4,7 +4,7 @@ import static dev.braid.history.engine.Database.text;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
-import dev.braid.history.parquet.PageSums;
+import dev.braid.history.sums.BlockSums;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
@@ -42,14 +42,15 @@ final class FilePacker {
         order.add(Scans.TIME + ", window_row");
         // Raw rows come here only to be cut, and are in their order already.
         boolean isRaw = job.kind() == Job.Kind.RAW_ROWS;
-        String draft = job.target() + ".draft";
         database.execute("COPY (SELECT * FROM (" + rows + ")" + (isRaw ? "" : " ORDER BY " + String.join(", ", order))
-                + ") TO " + text(draft) + " (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION "
+                + ") TO " + text(job.target()) + " (FORMAT parquet, COMPRESSION " + (isRaw ? "zstd" : "snappy")
+                + ", PARQUET_VERSION "
                 + version + ", ROW_GROUP_SIZE " + GROUP_ROWS
                 + (isRaw
                         ? ""
                         : PartialWindows.in(database, job.files(), job.span()).asOption()) + ")");
-        PageSums.copy(Path.of(draft), Path.of(job.target()));
+        Path target = Path.of(job.target()).toRealPath();
+        BlockSums.addTo(target, JobFiles.running().written(target));
         return Answer.NONE;
     }
 }

@@ -10,9 +10,7 @@ import dev.braid.history.store.Piece;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -111,10 +109,10 @@ final class Scans {
     }
 
     private static String spool(List<String> files) throws IOException {
-        List<StoredColumn> columns;
-        try (BufferedReader lines = Files.newBufferedReader(Path.of(files.getFirst()))) {
-            columns = Syntax.JSON.readValue(lines.readLine(), Header.class).columns();
-        }
+        String paths = list(files);
+        List<StoredColumn> columns = Syntax.JSON
+                .readValue(JobFiles.running().firstLineOf(Path.of(files.getFirst())), Header.class)
+                .columns();
         String row = columns.stream()
                 .map(column -> name(column.name()) + " " + typeInJson(column))
                 .collect(joining(", ", "STRUCT(", ")[]"));
@@ -126,7 +124,7 @@ final class Scans {
                     FROM read_json(%s, format = 'newline_delimited', hive_partitioning = false, maximum_object_size = %s,
                         columns = {'window': 'BIGINT', 'missing_sources': 'INTEGER', 'partial': 'BOOLEAN',
                             'more_rows': 'BIGINT', 'owners_more_rows': 'BIGINT[]', 'left_out_sites': 'VARCHAR', 'rows': %s})))""".formatted(
-                columns.stream().map(Scans::value).collect(joining(", ")), list(files), MOST_LINE_BYTES, text(row));
+                        columns.stream().map(Scans::value).collect(joining(", ")), paths, MOST_LINE_BYTES, text(row));
     }
 
     static String typeInJson(StoredColumn column) {
@@ -147,6 +145,7 @@ final class Scans {
     }
 
     static String list(List<String> files) {
+        JobFiles.running().admit(files);
         return files.stream().map(Database::text).collect(joining(", ", "[", "]"));
     }
 }

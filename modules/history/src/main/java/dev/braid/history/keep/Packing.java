@@ -1,5 +1,6 @@
 package dev.braid.history.keep;
 
+import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
@@ -72,16 +73,14 @@ public record Packing(Archives archives, Engines engines) {
     private void replace(Past past, List<Piece> run, Span span) throws IOException, InterruptedException {
         Archive archive = archives.of(past.name());
         long bytes = 0;
-        for (Piece piece : run) {
-            // A new checksum must not hide old damage.
-            if (!archive.verify(piece)) return;
+        for (Piece piece : run)
             if (piece.format() == Piece.Format.PARQUET)
                 bytes += archive.pathOf(piece).toFile().length();
-        }
-        // The packed file is written twice.
-        if (bytes > 0 && 2 * bytes > archives.spareBytes()) return;
+        if (bytes > 0 && bytes > archives.spareBytes()) return;
         try (Scratch scratch = archives.newScratch()) {
             if (archive.linkInto(scratch.directory(), run::contains).equals(run)) pack(past, scratch, run, span, run);
+        } catch (Damaged damage) {
+            archives.verify(damage.pieceNames());
         }
     }
 }

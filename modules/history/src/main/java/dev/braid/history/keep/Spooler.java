@@ -52,6 +52,7 @@ public record Spooler(LiveResults live, Archives archives) {
                 Math.min(wanted.to(), version.endWindow()), Blocks.of(past).shortEnd(from));
         Path file = scratch.file("spool");
         long next = from;
+        int checksum;
         try (var out = new SpoolWriter(file, version.plan().output())) {
             for (long bytes = 0; next < end && bytes < MOST_PIECE_BYTES; ) {
                 List<ResultWindow> windows = live.read(past.name(), next);
@@ -62,12 +63,13 @@ public record Spooler(LiveResults live, Archives archives) {
                     next++;
                 }
             }
+            checksum = out.finish();
         }
         // The feed is found by name, which another version may have taken over for these windows meanwhile.
         Past after =
                 live.view(query -> query.name().equals(past.name())).pasts().get(past.name());
         int shape = SpoolWriter.shapeOf(version.plan().output());
-        var piece = new Piece(new Span(from, next), version.id(), shape, Archive.checksumOf(file), Piece.Format.JSONL);
+        var piece = new Piece(new Span(from, next), version.id(), shape, checksum, Piece.Format.JSONL);
         if (next == from || after == null || !after.isValid(piece)) return null;
         Files.move(file, scratch.file(piece.name()));
         return piece;

@@ -239,7 +239,7 @@ final class ChunkWriter {
         int bound = (int) Zstd.compressBound(content.size());
         if (compressed.length < bound) compressed = new byte[bound + bound / 8];
         int size;
-        // Every reader checks this sum on the very bytes that it uses.
+        // For other programs, which know nothing of the block sums.
         try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL).setChecksum(true)) {
             size = zstd.compressByteArray(compressed, 0, compressed.length, content.array(), 0, content.size());
         }

@@ -1,11 +1,13 @@
 package dev.braid.history.parquet;
 
 import dev.braid.history.store.Archive;
+import dev.braid.history.sums.BlockSums;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
 /** A file that may grow for an hour. It sums what it is given, since a checksum of what is later read back would vouch for damage. */
@@ -13,7 +15,7 @@ final class GrowingFile implements AutoCloseable {
     private final Path path;
     private final OutputStream out;
     private final CRC32C written = new CRC32C();
-    private long size;
+    private final BlockSums sums = new BlockSums();
 
     GrowingFile(Path path) throws IOException {
         this.path = path;
@@ -23,21 +25,21 @@ final class GrowingFile implements AutoCloseable {
     void append(byte[] bytes, int count) throws IOException {
         out.write(bytes, 0, count);
         written.update(bytes, 0, count);
-        size += count;
+        sums.add(bytes, count);
     }
 
     long size() {
-        return size;
+        return sums.bodyBytes();
     }
 
-    Path copyTo(Path copy) throws IOException {
+    void copyTo(Path copy, byte[] footer) throws IOException {
         out.flush();
-        return verified(Files.copy(path, copy));
+        complete(Files.copy(path, copy), footer);
     }
 
-    Path finish() throws IOException {
+    void finish(byte[] footer) throws IOException {
         close();
-        return verified(path);
+        complete(path, footer);
     }
 
     @Override
@@ -45,9 +47,9 @@ final class GrowingFile implements AutoCloseable {
         out.close();
     }
 
-    private Path verified(Path file) throws IOException {
+    private void complete(Path file, byte[] footer) throws IOException {
         if (Archive.checksumOf(file) != (int) written.getValue())
             throw new IOException("the disk has altered a file of the newest rows");
-        return file;
+        Files.write(file, sums.endWith(footer), StandardOpenOption.APPEND);
     }
 }

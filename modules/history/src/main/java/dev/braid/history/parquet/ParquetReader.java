@@ -1,7 +1,6 @@
 package dev.braid.history.parquet;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import dev.braid.frame.Column;
 import dev.braid.frame.Field;
 import dev.braid.frame.LongColumn;
@@ -12,6 +11,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
 import dev.braid.frame.Type;
+import dev.braid.history.sums.CheckedFile;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import java.io.ByteArrayInputStream;
@@ -30,16 +30,19 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
-/** Reads what {@link ParquetWriter} wrote, and verifies it first. Damage throws {@link MalformedException}. */
+/** Reads what {@link ParquetWriter} wrote. Damage throws {@link MalformedException}. */
 public final class ParquetReader {
     private final Path path;
+    private final CheckedFile checked;
     private final FileMetaData footer;
 
-    public ParquetReader(Path path) throws IOException {
+    public ParquetReader(Path path) {
         this.path = path;
-        verify(new BlockSums(path));
         try (FileChannel file = FileChannel.open(path)) {
-            footer = Util.readFileMetaData(bytesOf(file, BlockSums.footerStart(file), file.size()));
+            checked = CheckedFile.parquet(file::read, file.size());
+            footer = Util.readFileMetaData(bytesOf(file, checked.footerStart(file::read), checked.size()));
+        } catch (IOException _) {
+            throw damage();
         }
     }
 
@@ -59,14 +62,10 @@ public final class ParquetReader {
     }
 
     /** The first columns of a row group, which must have this schema. */
-    public Rows read(int group, Schema schema) throws IOException {
+    public Rows read(int group, Schema schema) {
         List<ColumnMetaData> chunks = footer.getRow_groups().get(group).getColumns().stream()
                 .map(chunk -> chunk.getMeta_data())
                 .toList();
-        var sums = new BlockSums(path);
-        for (ColumnMetaData chunk : chunks) sums.cover(startOf(chunk), chunk.getTotal_compressed_size());
-        verify(sums);
-
         var rows = new Rows(schema);
         try (FileChannel file = FileChannel.open(path)) {
             for (int c = 0; c < schema.size(); c++) {
@@ -76,20 +75,22 @@ public final class ParquetReader {
                         schema.field(c),
                         rows.column(c));
             }
+        } catch (IOException _) {
+            throw damage();
         }
         return rows;
     }
 
-    private void verify(BlockSums sums) {
-        if (!sums.match()) throw new MalformedException(path + " is damaged or gone");
+    private MalformedException damage() {
+        return new MalformedException(path + " is damaged or gone");
     }
 
-    static long startOf(ColumnMetaData chunk) {
+    private static long startOf(ColumnMetaData chunk) {
         return chunk.isSetDictionary_page_offset() ? chunk.getDictionary_page_offset() : chunk.getData_page_offset();
     }
 
-    private static ByteArrayInputStream bytesOf(FileChannel file, long from, long to) throws IOException {
-        return new ByteArrayInputStream(BlockSums.read(file, from, to).array());
+    private ByteArrayInputStream bytesOf(FileChannel file, long from, long to) throws IOException {
+        return new ByteArrayInputStream(checked.read(file::read, from, to));
     }
 
     private static void readChunk(ByteArrayInputStream chunk, Field field, Column column) throws IOException {
@@ -125,12 +126,8 @@ public final class ParquetReader {
     }
 
     private static WireReader pageOf(PageHeader header, ByteArrayInputStream chunk) throws IOException {
-        try {
-            return new WireReader(Zstd.decompress(
-                    chunk.readNBytes(header.getCompressed_page_size()), header.getUncompressed_page_size()));
-        } catch (ZstdException e) {
-            throw new MalformedException("a page was misread: " + e.getMessage());
-        }
+        return new WireReader(Zstd.decompress(
+                chunk.readNBytes(header.getCompressed_page_size()), header.getUncompressed_page_size()));
     }
 
     private static long[] readBits(WireReader page) {

@@ -14,9 +14,7 @@ import dev.braid.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -43,7 +41,7 @@ import org.apache.parquet.format.Util;
 
 /** A Parquet file that grows by row groups. It is no use after an exception. */
 public final class ParquetWriter implements AutoCloseable {
-    static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
     static final String NOTES = "braid";
 
@@ -88,12 +86,12 @@ public final class ParquetWriter implements AutoCloseable {
     }
 
     public void finish() throws IOException {
-        complete(file.finish());
+        file.finish(footer());
     }
 
     /** Makes a whole file of the groups so far. More may follow in this one. */
     public void copyTo(Path copy) throws IOException {
-        complete(file.copyTo(copy));
+        file.copyTo(copy, footer());
     }
 
     @Override
@@ -129,10 +127,6 @@ public final class ParquetWriter implements AutoCloseable {
 
     private static Field textField(String name) {
         return new Field(name, Type.VARCHAR, false);
-    }
-
-    private void complete(Path groupsSoFar) throws IOException {
-        BlockSums.addTo(Files.write(groupsSoFar, footer(), StandardOpenOption.APPEND));
     }
 
     private byte[] footer() throws IOException {

@@ -104,7 +104,7 @@ public final class ShelfWriter {
             spans.add(open.span());
             return open.span();
         });
-        // Linking may verify for a long time, so the open piece may be finished meanwhile.
+        // The open piece may have been finished meanwhile.
         for (Piece piece : archive.linkInto(
                 directory.directory(),
                 each -> each.span().overlaps(arrivals)

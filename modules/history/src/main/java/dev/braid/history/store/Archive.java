@@ -135,20 +135,6 @@ public final class Archive {
         }
     }
 
-    /**
-     * Links some pieces into a directory, where they outlast their replacement or expiry. A spool is read whole, so it is verified
-     * here and left out if damaged. Of Parquet, the engine verifies what it reads.
-     */
-    public List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
-        var linked = new ArrayList<Piece>();
-        for (Piece piece : linkUnverified(directory, wanted)) {
-            Path link = directory.resolve(piece.name());
-            if (piece.format() == Piece.Format.PARQUET || verify(piece, link)) linked.add(piece);
-            else Files.delete(link);
-        }
-        return linked;
-    }
-
     /** How many pieces have been found damaged or gone. It never waits. */
     public long losses() {
         return losses.get();
@@ -180,7 +166,8 @@ public final class Archive {
         }
     }
 
-    private synchronized List<Piece> linkUnverified(Path directory, Predicate<Piece> wanted) throws IOException {
+    /** Links some pieces into a directory, where they outlast their replacement or expiry. The engine verifies what it reads. */
+    public synchronized List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
         var linked = new ArrayList<Piece>();
         for (Piece piece : pieces()) {
             if (!wanted.test(piece)) continue;
@@ -194,12 +181,9 @@ public final class Archive {
 
     /** Forgets a piece whose file is damaged or gone, so that its span is fetched again. A damaged file is set aside. */
     public boolean verify(Piece piece) throws IOException {
-        return verify(piece, pathOf(piece));
-    }
-
-    private boolean verify(Piece piece, Path link) throws IOException {
+        Path file = pathOf(piece);
         try {
-            if (isSound(piece, link)) {
+            if (Files.exists(file) && checksumOf(file) == piece.checksum()) {
                 verifiedAtNanos.put(piece, System.nanoTime());
                 return true;
             }
@@ -209,20 +193,15 @@ public final class Archive {
                 if (lose(piece) && unreadable.add(piece))
                     LOG.warn(
                             "{} can't be read, so its windows will be fetched from another node: {}",
-                            pathOf(piece),
+                            file,
                             e.toString());
             }
             return false;
         }
-        Path file = pathOf(piece);
         synchronized (this) {
             if (lose(piece) && Files.exists(file)) setAside(file);
         }
         return false;
-    }
-
-    private static boolean isSound(Piece piece, Path file) throws IOException {
-        return Files.exists(file) && checksumOf(file) == piece.checksum();
     }
 
     /** Damage seldom comes alone, so the other pieces are scrubbed next. False if this one had been replaced or had expired. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * Writes windows as lines of JSON, after one line that gives their columns. The rows are the bytes that consoles got, so
@@ -26,12 +27,13 @@ import java.util.zip.CRC32C;
 public final class SpoolWriter implements AutoCloseable {
     private static final JsonFactory JSON = new JsonFactory();
 
+    private final CRC32C written = new CRC32C();
     private final OutputStream file;
     private final JsonGenerator json;
     private final boolean hasDecimals;
 
     public SpoolWriter(Path path, Schema columns) throws IOException {
-        file = new BufferedOutputStream(Files.newOutputStream(path), 1 << 16);
+        file = new BufferedOutputStream(new CheckedOutputStream(Files.newOutputStream(path), written), 1 << 16);
         json = JSON.createGenerator(file).disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
         json.setRootValueSeparator(null);
         hasDecimals = columns.fields().stream().anyMatch(field -> field.type().kind() == Type.Kind.DECIMAL);
@@ -71,6 +73,12 @@ public final class SpoolWriter implements AutoCloseable {
         if (hasDecimals) quoteFractions(window.rowsJson());
         else copy(window.rowsJson());
         endLine();
+    }
+
+    /** Closes the file, and gives the checksum for its piece's name. */
+    public int finish() throws IOException {
+        close();
+        return (int) written.getValue();
     }
 
     @Override
