@@ -5,6 +5,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -110,15 +110,16 @@ final class FunctionProcess {
                 case ENDLESS_RECURSION ->
                     throw new Failed(Failed.Cause.ENDLESS_RECURSION, "failed with " + reply.text());
             };
-        } catch (IOException | MalformedException _) {
-            if (endedItself()) throw new Failed(Failed.Cause.EXIT, "ended its process");
+        } catch (IOException | MalformedException e) {
+            if (e instanceof EOFException && endedItself()) throw new Failed(Failed.Cause.EXIT, "ended its process");
             throw new Failed(Failed.Cause.OTHER, "lost its process to a crash, a signal or another of its threads");
         }
     }
 
+    /** Its pipe has closed, so it is ending. If not, the pool kills it once the call is overdue. */
     private boolean endedItself() {
         try {
-            return process.waitFor(1, TimeUnit.SECONDS) && process.exitValue() < Messages.ENDED_FROM_ASIDE;
+            return process.waitFor() < Messages.ENDED_FROM_ASIDE;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
