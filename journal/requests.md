@@ -17,7 +17,7 @@ The total had fallen meanwhile, also by ingest's ticks, which is why the kernel'
 
 ## The roofline
 
-`Transports.java` reads a request and writes a reply, with no HTTP at all. In µs of the server's thread for each request, one run each:
+[`Transports.java`](../experiments/Transports.java) reads a request and writes a reply, with no HTTP at all. In µs of the server's thread for each request, one run each:
 
 | Connections | NIO | epoll (**kept**) | io_uring | With a ring of buffers |
 | --- | --- | --- | --- | --- |

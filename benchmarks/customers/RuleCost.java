@@ -62,7 +62,7 @@ public final class RuleCost {
         for (Planner.Declaration declared : new SqlPlanner().plan(List.of(), script))
             switch (declared) {
                 case Planner.DeclaredStream it -> parsers.put(it.name(), new BatchParser(it.stream().schema()));
-                case Planner.DeclaredTable it -> tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, 0, 1, Long.MAX_VALUE));
+                case Planner.DeclaredTable it -> tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, Long.MAX_VALUE));
                 case Planner.DeclaredChange it -> tables.get(it.name()).apply(it.change());
                 case Planner.DeclaredQuery it -> plan = it.plan();
                 default -> {}
