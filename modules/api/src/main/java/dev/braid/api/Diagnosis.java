@@ -66,6 +66,7 @@ final class Diagnosis {
     private final Observations seen;
     private final QueryGraph graph;
     private final List<Query> running;
+    private final LinkedHashMap<Partition, List<String>> lastReplicas = new LinkedHashMap<>();
     private final List<Problem> problems = new ArrayList<>();
 
     Diagnosis(ControlParts context) {
@@ -97,6 +98,7 @@ final class Diagnosis {
                 else lateSeals(trio);
             state.topology().nodes().forEach(node -> machine(node.id()));
             running.forEach(this::stages);
+            lastReplicas();
             consoles();
             running.forEach(this::unfinishedResumes);
             state.topology().sites().forEach(this::unopened);
@@ -362,8 +364,9 @@ final class Diagnosis {
                         .computeIfAbsent(replica.partition(), _ -> new ArrayList<>())
                         .add(replica));
         partitions.forEach((partition, replicas) -> {
+            if (isExplained(query)) return;
             List<NodeId> nodes = replicas.stream().map(Replica::node).toList();
-            long live = nodes.stream().filter(node -> !isAway(node)).count();
+            List<NodeId> away = nodes.stream().filter(this::isAway).toList();
             // The history that a new version replays was never due.
             long due = Lag.replaysHistory(view, state, query) ? 0 : view.present(query.plan()) - query.firstWindow();
             long behind = replicas.stream()
@@ -371,32 +374,57 @@ final class Diagnosis {
                     .map(windows -> Math.min(windows, due))
                     .min()
                     .orElse(0);
-            if (isExplained(query)) return;
-            if (live == 0)
+            boolean isDown = away.size() == nodes.size();
+            if (!isDown && behind < STALE_WINDOWS) {
+                if (away.size() == nodes.size() - 1)
+                    lastReplicas
+                            .computeIfAbsent(partition, _ -> new ArrayList<>())
+                            .add(query.name());
+                return;
+            }
+            List<String> served = running.stream()
+                    .filter(other -> other.equals(query)
+                            || (!isExplained(other)
+                                    && state.catalog().replicasFor(other).contains(replicas.getFirst())))
+                    .map(Query::name)
+                    .distinct()
+                    .toList();
+            String stale = some(served) + (served.size() == 1 ? " is" : " are") + " stale";
+            if (isDown)
                 add(
                         "stage-down",
                         state.describe(partition) + " has no replica left, with " + some(nodes) + " away",
                         since(nodes.getFirst()),
-                        query.name() + " is stale",
+                        stale,
                         "New replicas start by themselves, unless those nodes seem only cut off. To move them anyway, drain them",
-                        List.of(query.name()));
-            else if (behind >= STALE_WINDOWS)
+                        served);
+            else
                 add(
                         "stage-behind",
                         state.describe(partition) + " is " + behind + " windows behind on " + some(nodes),
                         view.millis() - 1000 * behind,
-                        query.name() + " is stale until it has caught up",
+                        stale + " until it has caught up",
                         "If this doesn't shrink, see `braid query explain " + query.name()
                                 + "` for its cost and `braid routes` for its links",
-                        List.of(query.name()));
-            else if (live == 1)
-                add(
-                        "one-replica",
-                        state.describe(partition) + " has one replica left",
-                        0,
-                        "Another failure would make " + query.name() + " late",
-                        "A second starts by itself when there is a node for it");
+                        served);
         });
+    }
+
+    /** One dead node leaves many stages with one replica. */
+    private void lastReplicas() {
+        if (lastReplicas.isEmpty()) return;
+        int others = lastReplicas.size() - 1;
+        add(
+                "one-replica",
+                state.describe(lastReplicas.firstEntry().getKey()) + " has one replica left"
+                        + (others == 0 ? "" : ", like " + others + " more"),
+                0,
+                "Another failure would make "
+                        + some(lastReplicas.values().stream()
+                                .flatMap(List::stream)
+                                .distinct()
+                                .toList()) + " late",
+                "A second starts by itself when there is a node for it");
     }
 
     /** A busy console site is late with all its queries, which is one problem. */

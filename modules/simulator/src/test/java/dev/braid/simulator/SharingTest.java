@@ -98,6 +98,21 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     @Test
+    void statusNamesAJobThatIsBehindOnce() {
+        start(query("a", "COUNT(*)", PAST) + query("b", "MAX(rtt_us)", PAST));
+        follow("a");
+        follow("b");
+        world.runFor(Duration.ofSeconds(5));
+        for (Machine machine : world.machines()) machine.extraWorkNanos = 1_500_000_000L;
+        String status = "";
+        for (int second = 0; second < 40 && !status.contains("stage-behind"); second++) {
+            world.runFor(Duration.ofSeconds(1));
+            status = request("GET", List.of("status"), "");
+        }
+        assertThat(status).containsOnlyOnce("stage-behind").contains("\"holds_up\":[\"a\",\"b\"]");
+    }
+
+    @Test
     void aJobThatNobodyReadsYetStartsAgainAfterAPowerCut() {
         start("");
         submit(query("a", "COUNT(*)", PAST) + query("b", "MAX(rtt_us)", PAST));
