@@ -34,6 +34,8 @@ paths:
       description: After 429, 503 or no reply, send it again. Any other 4xx saved nothing.
       x-role: ingest
       parameters:
+        - {name: source, in: query, description: "Makes it a one-off whose body is just rows, as an array or one on each line.", schema: {type: string}}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip]}}
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
         - {name: Braid-Mark, in: header, description: "The last mark that a receipt gave, or one for each trio, with commas.", schema: {type: string}}

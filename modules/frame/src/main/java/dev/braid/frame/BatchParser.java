@@ -30,6 +30,8 @@ public final class BatchParser {
     /** How much of a one-off is read again, over all its earlier columns. */
     private static final int REREAD_BYTES = 32 << 20;
 
+    private static final String FOR_BARE_ROWS = ". To post just rows, add ?source=NAME";
+
     /** Python writes NaN, which must cost only its row. */
     static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -183,7 +185,8 @@ public final class BatchParser {
         BatchHeader header = plainReader.read(body);
         if (header == null) header = readAnyJson(body, sieve);
         else notes.hasLaterFields = hasAddedValues();
-        if (header.source == null || !header.hasRows) throw new MalformedException("a batch needs source and rows");
+        if (header.source == null || !header.hasRows)
+            throw new MalformedException("a batch needs source and rows" + FOR_BARE_ROWS);
         return header;
     }
 
@@ -208,11 +211,11 @@ public final class BatchParser {
         rows.truncate(0);
         try (JsonParser json = JSON.createParser(body)) {
             if (json.nextToken() != JsonToken.START_OBJECT)
-                throw new MalformedException("a batch must be a JSON object");
+                throw new MalformedException("a batch must be a JSON object" + FOR_BARE_ROWS);
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName())
                 readField(json, name, header, sieve);
             if (json.nextToken() != null)
-                throw new MalformedException("more follows the batch; send one in each request");
+                throw new MalformedException("more follows the batch; send one in each request" + FOR_BARE_ROWS);
         } catch (IOException e) {
             throw new MalformedException(
                     e instanceof JsonProcessingException syntax

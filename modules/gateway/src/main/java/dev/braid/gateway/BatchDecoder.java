@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.frame.BareRows;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,15 +48,15 @@ final class BatchDecoder {
 
     void decode(
             StreamDefinition stream,
-            byte[] body,
-            boolean binary,
-            @Nullable String key,
+            byte[] sent,
+            int inflatedBytes,
+            BatchHeaders headers,
             boolean offLoop,
             Consumer<Outcome> done) {
         var nonce = new Digest(startNonce, ++requests);
         Deque<BatchParser> idle = idleParsers.computeIfAbsent(stream, _ -> new ArrayDeque<>());
         BatchParser parser = idle.isEmpty() ? new BatchParser(stream.schema()) : idle.pop();
-        boolean isSmallBody = body.length <= BatchQueue.LARGE_BYTES;
+        boolean isSmallBody = inflatedBytes <= BatchQueue.LARGE_BYTES;
         // The finished task is still referred to while the batch is saved, which may copy it. Large columns must be
         // gone by then.
         var held = new AtomicReference<>(parser);
@@ -68,7 +68,9 @@ final class BatchDecoder {
         };
         Supplier<ParsedBatch> read = () -> {
             BatchParser its = Objects.requireNonNull(held.get());
-            return binary ? its.binary(body) : its.request(body, key, nonce);
+            byte[] body = headers.gzip() ? GzipBody.inflate(sent, inflatedBytes) : sent;
+            if (headers.source() instanceof String source) body = BareRows.asOneOff(source, body);
+            return headers.binary() ? its.binary(body) : its.request(body, headers.idempotencyKey(), nonce);
         };
         if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);
         else finish.accept(parse(read));

@@ -4,18 +4,22 @@ import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Request;
 import dev.braid.ingest.Ingest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a batch's request says apart from its body.
  *
+ * @param source given only if the body is bare rows
  * @param failoverMillis 0 if it declares none
  * @param listsNodes whether the sender counts on the node to tell its site from its addresses, as up to 0.6
  */
 record BatchHeaders(
         String stream,
         @Nullable String site,
+        @Nullable String source,
         boolean binary,
+        boolean gzip,
         @Nullable String columns,
         int failoverMillis,
         @Nullable String marks,
@@ -25,12 +29,18 @@ record BatchHeaders(
 
     static BatchHeaders of(Request request, String stream) {
         String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
-        if (encoding != null && !encoding.equalsIgnoreCase("identity"))
-            throw new HttpError(415, "compressed bodies are not read; the binary format is the compact one");
+        boolean gzip = "gzip".equalsIgnoreCase(encoding);
+        if (encoding != null && !gzip && !encoding.equalsIgnoreCase("identity"))
+            throw new HttpError(415, "compress with gzip, or not at all");
+        Map<String, String> parameters = request.parameters("site", "source");
+        if (parameters.containsKey("source") && isBinary(request))
+            throw new HttpError(400, "a binary batch names its own source");
         return new BatchHeaders(
                 stream,
-                request.parameters("site").get("site"),
+                parameters.get("site"),
+                parameters.get("source"),
                 isBinary(request),
+                gzip,
                 request.header("braid-columns"),
                 failoverMillis(request.header("braid-failover-ms")),
                 request.header("braid-mark"),

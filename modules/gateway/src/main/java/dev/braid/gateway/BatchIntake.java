@@ -80,7 +80,7 @@ final class BatchIntake {
         StreamDefinition stream = IngestTarget.findStream(backend, headers.stream());
         boolean binary = headers.binary();
         if (binary) checkColumns(headers.columns(), stream);
-        var sender = new RequestOwner(loop, inlet, stream.name(), binary);
+        var sender = new RequestOwner(loop, inlet, stream.name(), binary, headers.source() != null);
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
@@ -97,18 +97,18 @@ final class BatchIntake {
     }
 
     /** A body's size, or the number of its values if that is a large one's. A column that a row leaves out still takes memory. */
-    private static int weightOf(Body body, boolean binary, int columns) {
-        int size = body.size();
-        if (binary || size > BatchQueue.LARGE_BYTES || size / LEAST_ROW_BYTES * columns <= BatchQueue.LARGE_BYTES)
-            return size;
-        int values = body.count((byte) '{') * columns;
+    private static int weightOf(Body body, int size, BatchHeaders headers, int columns) {
+        if (headers.binary()
+                || size > BatchQueue.LARGE_BYTES
+                || size / LEAST_ROW_BYTES * columns <= BatchQueue.LARGE_BYTES) return size;
+        int values = (headers.gzip() ? size / LEAST_ROW_BYTES : body.count((byte) '{')) * columns;
         return values > BatchQueue.LARGE_BYTES ? values : size;
     }
 
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
         String stream = IngestTarget.findStream(backend, streamName).name();
-        new RequestOwner(loop, inlet, stream, BatchHeaders.isBinary(exchange.request()))
+        new RequestOwner(loop, inlet, stream, BatchHeaders.isBinary(exchange.request()), false)
                 .noteRefused(exchange.skipBody());
     }
 
@@ -168,6 +168,7 @@ final class BatchIntake {
         private final boolean binary;
         private final Body body;
         private final int bodyBytes;
+        private final int inflatedBytes;
         private final int weight;
         private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
@@ -189,7 +190,8 @@ final class BatchIntake {
             binary = headers.binary();
             this.body = body;
             bodyBytes = body.size();
-            weight = weightOf(body, binary, stream.schema().size());
+            inflatedBytes = headers.gzip() ? GzipBody.statedSize(body, MOST_BODY_BYTES) : bodyBytes;
+            weight = weightOf(body, inflatedBytes, headers, stream.schema().size());
         }
 
         @Override
@@ -211,8 +213,13 @@ final class BatchIntake {
         }
 
         private void startLarge(Runnable done) {
-            long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.countObjects();
-            largeParses.reserve(loop, BatchParser.heapBytes(stream.schema(), bodyBytes, binary, rows), giveBack -> {
+            long rows;
+            if (headers.gzip()) rows = binary ? BatchParser.MAX_ROWS : inflatedBytes / LEAST_ROW_BYTES;
+            else rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.countObjects();
+            int copies = (headers.gzip() ? 1 : 0) + (headers.source() != null ? 2 : 0);
+            long heapBytes =
+                    BatchParser.heapBytes(stream.schema(), inflatedBytes, binary, rows) + (long) copies * inflatedBytes;
+            largeParses.reserve(loop, heapBytes, giveBack -> {
                 if (giveBack == null) {
                     refuse();
                     done.run();
@@ -230,7 +237,7 @@ final class BatchIntake {
             // receipt.
             boolean isWorthNoting =
                     body.size() >= LEAST_LOOKED_UP_BYTES || (inlet.isDirect() && condition.isBeingHedged());
-            Digest fingerprint = !binary && isWorthNoting ? body.digest() : null;
+            Digest fingerprint = !binary && headers.source() == null && isWorthNoting ? body.digest() : null;
             String site = siteInAddress != null ? siteInAddress : ownSite;
             if (fingerprint != null && (inlet.isDirect() || condition.isBeingHedged()))
                 inlet.<Optional<Batch>>ask(
@@ -256,7 +263,7 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            decoder.decode(stream, body.take(), binary, headers.idempotencyKey(), offLoop, outcome -> {
+            decoder.decode(stream, body.take(), inflatedBytes, headers, offLoop, outcome -> {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> {
                         if (fingerprint != null && parsed.isJustItsBatch())

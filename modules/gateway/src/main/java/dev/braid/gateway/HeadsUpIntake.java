@@ -35,7 +35,7 @@ final class HeadsUpIntake {
 
     void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
         StreamDefinition stream = IngestTarget.findStream(node, headers.stream());
-        exchange.onBodyLost(new RequestOwner(node.loop(), inlet, stream.name(), false)::noteRefused, _ -> {});
+        exchange.onBodyLost(new RequestOwner(node.loop(), inlet, stream.name(), false, false)::noteRefused, _ -> {});
         exchange.readBody(MOST_BODY_BYTES, body -> {
             JsonNode fields = parse(body.take(), exchange.request());
             HeadsUp headsUp = headsUpOf(fields, stream);

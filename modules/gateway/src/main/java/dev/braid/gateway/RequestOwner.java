@@ -15,13 +15,15 @@ final class RequestOwner {
     private final Inlet inlet;
     private final String stream;
     private final boolean binary;
+    private final boolean isOneOff;
 
     /** Null if it may be any source. */
     private @Nullable String source = BodyPreview.NO_SOURCE;
 
     private boolean settled;
 
-    RequestOwner(Loop loop, Inlet inlet, String stream, boolean binary) {
+    RequestOwner(Loop loop, Inlet inlet, String stream, boolean binary, boolean isOneOff) {
+        this.isOneOff = isOneOff;
         this.loop = loop;
         this.inlet = inlet;
         this.stream = stream;
@@ -29,6 +31,7 @@ final class RequestOwner {
     }
 
     void noteRefused(Excerpt body) {
+        if (isOneOff) return;
         if (BodyPreview.source(body.head(), binary) instanceof String named) {
             settle(named);
             return;
@@ -49,7 +52,7 @@ final class RequestOwner {
     /** False if the first bytes name no source that a window could wait for. */
     boolean noteBrokenOff(byte[] head) {
         String named = BodyPreview.source(head, binary);
-        if (named == null || named.equals(BodyPreview.NO_SOURCE)) return false;
+        if (isOneOff || named == null || named.equals(BodyPreview.NO_SOURCE)) return false;
         inlet.tell(ingest -> ingest.brokenOff(stream, named));
         return true;
     }

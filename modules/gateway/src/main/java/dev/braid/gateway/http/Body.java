@@ -59,6 +59,13 @@ public final class Body {
         return excerpt;
     }
 
+    public byte byteAt(int index) {
+        int inBlocks = index - head.length;
+        return inBlocks < 0
+                ? head[index]
+                : blocks.get(inBlocks / BodyBudget.BLOCK_BYTES)[inBlocks % BodyBudget.BLOCK_BYTES];
+    }
+
     /** How many of its bytes have this value. */
     public int count(byte value) {
         int count = count(value, head, Math.min(size, head.length));
