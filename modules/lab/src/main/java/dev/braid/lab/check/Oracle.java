@@ -23,6 +23,7 @@ import org.duckdb.DuckDBConnection;
 final class Oracle implements AutoCloseable {
     private static final int BASELINE_WINDOWS = 30;
     private static final int CHANGE_WINDOWS = 60;
+    private static final int INCIDENT_WINDOWS = 10;
     private static final double ROWS_PER_LOADER = 200_000;
 
     private final Input input;
@@ -30,6 +31,7 @@ final class Oracle implements AutoCloseable {
     private final DuckDBConnection database;
     private final String remember = LabFiles.resource("oracle/remember.sql");
     private final int loaders;
+    private final boolean hasSecondLevel;
     private long window;
 
     Oracle(Plan plan, Clock clock, Input input, List<String> sometimesLeftOut, Path spillDirectory)
@@ -37,6 +39,7 @@ final class Oracle implements AutoCloseable {
         this.input = input;
         this.sometimesLeftOut = sometimesLeftOut;
         window = clock.firstWindow() - 1;
+        hasSecondLevel = plan.scenario().queries().lanternet().contains(CheckedQuery.SECOND_LEVEL);
         int processors = Runtime.getRuntime().availableProcessors();
         loaders = Math.clamp((long) (plan.scenario().probes().rowsPerSecond() / ROWS_PER_LOADER), 1, processors);
         var settings = new Properties();
@@ -60,13 +63,18 @@ final class Oracle implements AutoCloseable {
 
     /** Moves forward to a window, skipping what is too old to matter to it. */
     void advanceTo(long target) throws SQLException {
-        for (window = Math.max(window + 1, target - CHANGE_WINDOWS); ; window++) {
+        long first = hasSecondLevel ? target - INCIDENT_WINDOWS + 1 : target;
+        for (window = Math.max(window + 1, first - CHANGE_WINDOWS); ; window++) {
             loadChanges();
-            if (window >= target - BASELINE_WINDOWS) {
+            if (window >= first - BASELINE_WINDOWS) {
                 execute("TRUNCATE measurements");
                 IntStream.range(0, loaders).parallel().forEach(this::loadMeasurements);
                 execute(forWindow(remember));
             }
+            if (hasSecondLevel && window >= first)
+                execute(forWindow("INSERT INTO past_anomalies SELECT :window, region, net, score FROM ("
+                        + CheckedQuery.named(CheckedQuery.MAIN).oracleSql()
+                        + ") JOIN (SELECT DISTINCT net FROM kept) ON prefix = prefix_text(net)"));
             if (window >= target) return;
         }
     }

@@ -43,10 +43,10 @@ public record Phase(
     static Phase of(String name, RunFacts evidence, Map<String, Timing> timings, RunReport.Usage usage) {
         Scenario.Phase wanted = evidence.phase(name);
         Period span = Period.of(wanted);
-        Period against = Period.of(
-                wanted.against() == null
-                        ? evidence.phases.values().iterator().next()
-                        : evidence.phase(wanted.against()));
+        Scenario.Phase other = wanted.against() == null
+                ? evidence.phases.values().iterator().next()
+                : evidence.phase(wanted.against());
+        Period against = Period.of(other);
         String query = Objects.requireNonNullElse(wanted.query(), evidence.mainQuery());
         long length = Math.max(1, span.until() - span.from());
         long zero = evidence.clock.firstMeasuredWindow();
@@ -64,6 +64,8 @@ public record Phase(
                 timings.entrySet(),
                 Comparator.comparing(each -> each.getValue().during(span).getValueAtPercentile(99)));
         Timing timing = Objects.requireNonNull(timings.get(query));
+        Timing otherTiming = Objects.requireNonNull(
+                timings.get(wanted.against() == null || other.query() == null ? query : other.query()));
         Histogram main = timing.during(span);
         double mbit = regionMbit(evidence, span, wanted.cable());
         double otherMbit = regionMbit(evidence, against, wanted.cable());
@@ -84,7 +86,7 @@ public record Phase(
                 query,
                 main.getValueAtPercentile(50),
                 main.getValueAtPercentile(99),
-                main.getValueAtPercentile(99) - timing.during(against).getValueAtPercentile(99),
+                main.getValueAtPercentile(99) - otherTiming.during(against).getValueAtPercentile(99),
                 main.getMaxValue(),
                 timing.nextWorstMillis(span),
                 main.getTotalCount() == 0 ? 0 : main.getPercentileAtOrBelowValue(Clock.DEADLINE_MILLIS),

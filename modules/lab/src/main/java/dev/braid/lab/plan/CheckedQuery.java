@@ -11,9 +11,13 @@ public record CheckedQuery(String name, String braidSelect, String oracleSql) {
     public static final String MAIN = "anomalies";
     public static final List<String> LANTERNET = List.of(MAIN, "region_health", "worst_prefixes");
 
+    /** It reads the results of {@link #MAIN}, and has its text in an example of its own. */
+    public static final String SECOND_LEVEL = "open_incidents";
+
     /** Lanternet's by their names, and generated ones as {@code q1}, {@code q2} and so on. */
     public static CheckedQuery named(String name) {
-        if (LANTERNET.contains(name)) return new CheckedQuery(name, "", LabFiles.resource("oracle/" + name + ".sql"));
+        if (LANTERNET.contains(name) || name.equals(SECOND_LEVEL))
+            return new CheckedQuery(name, "", LabFiles.resource("oracle/" + name + ".sql"));
         if (name.matches("q[1-9]\\d{0,3}")) return GeneratedQueries.number(Integer.parseInt(name.substring(1)));
         throw new UncheckedIOException(new IOException("bad scenario: the lab knows no query " + name));
     }

@@ -77,6 +77,8 @@ public final class ClusterFiles {
                         .matcher(sql)
                         .replaceFirst("");
         var script = new StringBuilder(sql);
+        if (scenario.queries().lanternet().contains(CheckedQuery.SECOND_LEVEL))
+            script.append(Files.readString(launcher.home().resolve("examples/lasting-incidents.sql")));
         for (CheckedQuery query : CheckedQuery.standing(scenario))
             if (!query.braidSelect().isEmpty())
                 script.append("\nCREATE QUERY " + query.name() + " AS " + query.braidSelect() + ";\n");

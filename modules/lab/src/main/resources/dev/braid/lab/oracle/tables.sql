@@ -5,6 +5,7 @@ CREATE TABLE left_out (cohort INTEGER);
 CREATE TABLE measurements (source INTEGER, address BIGINT, rtt_us BIGINT);
 CREATE TABLE route_changes (w BIGINT, cohort INTEGER, address BIGINT, length INTEGER);
 CREATE TABLE history (w BIGINT, cohort INTEGER, region VARCHAR, net BIGINT, sent INTEGER, answered INTEGER, rtt_sum BIGINT);
+CREATE TABLE past_anomalies (w BIGINT, region VARCHAR, net BIGINT, score BIGINT);
 
 CREATE MACRO is_v4(address) AS address < 4294967296;
 
