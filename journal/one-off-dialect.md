@@ -21,7 +21,7 @@ PostgreSQL gives a quotient a number of places that depends on the values. As a 
 So a numeric whose values share a scale is a `DECIMAL(38, s)`, and any other is text, with arithmetic in Java. That text is summed natively in three parts, so its sums still run at the sites.
 
 A call into Java took about 0.8 µs a row with text and 0.2 µs with doubles, against 5 ns for the engine's own product, on a busy machine. So floats stay native, and the `floor(extract(epoch …) / N)` of every Grafana panel has a native path.
-Addresses stay text, so an equality still skips files, but their order and containment call Java for each row. That is slower than ordering text was. The benchmarks of history were not run again.
+Addresses stay text, so an equality still skips files, but their order and containment call Java for each row. That is slower than ordering text was. In `HistorySpeed`, on four busy cores, the top 20 of 52 million rows took 21 to 41 s with a prefix among its keys, and about 0.7 s without. That is still open.
 
 ## Wrong guesses
 

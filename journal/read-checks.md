@@ -48,6 +48,31 @@ DuckDB's spill files turned out to have no checksums either: with bits flipped i
 
 This deleted `ReadCheck`, `PageSums`, and the node's own passes over spools before a question and over all files before packing. Results are packed with Snappy again, as in 0.6.
 
+### What it costs
+
+Old and new took turns on four cores of a busy machine, with warm files. `HistorySpeed` has 52 million results, and each figure is the median of a run of nine questions. `RawMonth` had 2.6 billion rows in 324 files.
+
+| Question | Checked afterwards | Served |
+| --- | --- | --- |
+| One prefix over 30 days | 179, 118 and 114 ms | 191, 115 and 133 ms |
+| The top 20 rows, by numbers alone | 719, 529 and 502 ms | 574, 412 and 467 ms |
+| The top 20 sums | 597, 396 and 366 ms | 520, 299 and 381 ms |
+| Counting the month's raw rows | 6.9, 7.0 and 7.7 s | 8.3, 7.7 and 7.7 s |
+| The same, while the machine was busier | 11.9, 9.2 and 9.9 s | 11.8, 11.8 and 12.7 s |
+| A source that the month lacks | 1.4, 1.4 and 1.6 s | 1.1, 1.3 and 1.4 s |
+
+Snappy explains the faster scans of results, and takes 588 MB against 534. On the same zstd files, the two top 20s took 686 and 600 ms when served, against 719 and 597.
+Counting raw rows is about a tenth slower, and we didn't find out why. A scan of 2.1 GB took 9.1 s of CPU when served, and 8.8 s with no check at all, as medians of five. An engine's start takes 0.2 s more of CPU, for Java's linker.
+A read holds at most 128 KiB, and a job one sum for each 128 KiB of footers, spools and spills. Cold files were not measured.
+
+### Other trials
+
+- A thread flipped bits and put them back while a real engine answered 400 questions on each kind of file. The old engine gave 31 wrong answers from a spool, which only the node had checked beforehand, and 161 errors that blamed the question. The new one gave the right answer or reported damage, all 800 times.
+- Ten million rows were packed with 200 MB of memory, through 1.9 GB of spill files, with no false alarm.
+- Each of 1,870 flips in a part's database made DuckDB refuse it.
+
+A file's name and length come from the file system's own records, which are left to its checksums.
+
 ## The same fault elsewhere
 
 - **The open file** grew for up to an hour, and got its checksum from what was read back at the end. That would have vouched for any damage. The writer now sums what it writes.

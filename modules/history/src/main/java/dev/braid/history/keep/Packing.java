@@ -81,6 +81,8 @@ public record Packing(Archives archives, Engines engines) {
             if (archive.linkInto(scratch.directory(), run::contains).equals(run)) pack(past, scratch, run, span, run);
         } catch (Damaged damage) {
             archives.verify(damage.pieceNames());
+            // No piece was at fault, so a disk that goes on misreading must show in the status.
+            if (archive.pieces().containsAll(run)) throw new IOException("the disk has misread a file", damage);
         }
     }
 }
