@@ -8,11 +8,13 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,57 @@ class RoutineOutageTest extends OutageScenario {
         awaitAllSites(60);
         assertThat(cluster.catalog().queries()).hasSize(4);
         checkResults();
+    }
+
+    /** It hears all, and can talk to the site that goes next. But nobody else has heard it since before its epoch, so it has shown no token. */
+    @Test
+    void aConsoleSiteThatWasOutOfReachBeforeItsEpochGetsNothingPastTheNextCut() {
+        start(2, 10, SQL);
+        String next = bystanders().getFirst();
+        Runnable unmute = world.network().cutOneWay(at("s1"), at("s1").negate());
+        millisUntilLiveWithout("s1");
+        long firstCut = now();
+        Predicate<Machine> rest = at("s1").or(at(next)).negate();
+        unmute.run();
+        unmute = world.network().cutOneWay(at("s1"), rest);
+        Runnable heal = world.network().cut(at(next), rest);
+
+        assertThat(millisUntilLiveWithout("s1", next)).isLessThan(8000);
+
+        assertThat(consolesAt("s1")).allMatch(console -> console.nextWindow() <= firstCut);
+        unmute.run();
+        heal.run();
+        awaitAllSites(60);
+        checkResults();
+    }
+
+    /** It has shown the token, so it may finish a window with the site that goes next. */
+    @Test
+    void onceItHasBeenInTouchAgainTheNextCutWaitsForIt() {
+        start(2, 10, SQL);
+        String next = bystanders().getFirst();
+        Runnable heal = cut("s1");
+        millisUntilLiveWithout("s1");
+        assertThat(ask("s0-1", "POST sites/s1/suspend").status()).isEqualTo(200);
+        heal.run();
+        await(30, () -> consolesAt("s1").stream().noneMatch(Console::isLagging));
+        Predicate<Machine> both = at("s1").or(at(next));
+        heal = world.network().cut(both, both.negate());
+        run(30);
+
+        for (String query : deliveries.queries())
+            assertThat(deliveries.of(query).values())
+                    .noneMatch(window -> window.leftOutSites().contains(next));
+        heal.run();
+        assertThat(ask("s0-1", "POST sites/s1/resume").status()).isEqualTo(200);
+        awaitAllSites(60);
+        checkResults();
+    }
+
+    private List<Console> consolesAt(String site) {
+        return consoles.stream()
+                .filter(console -> console.site.name().equals(site))
+                .toList();
     }
 
     @Test
