@@ -714,8 +714,6 @@ components:
         allowed_lateness_ms: {type: integer, format: int64, description: Present if the query waits for late rows. The deadline is that much later.}
         partial: {type: boolean, description: Present if the window lacks some of the past that it looks back on}
         left_out_sites: {type: array, items: {type: string}}
-        tables_lack_sites: {type: array, items: {type: string}, description: The sites that count though a table lacks some of their earlier rows}
-        kept_in_tables: {type: array, items: {type: string}, description: The sites left out whose earlier rows a table may still have}
         more_rows: {type: integer, format: int64, description: How many rows were cut off the end of a large result}
         rows: {type: array, items: {type: object, description: The query's columns}}
     Status:

@@ -75,7 +75,7 @@ but from results that are known to be final, and that are cut at 10,000 rows a s
 
 A table over results needs its state kept somewhere, since results expire. Here that is a baseline too, but one with no sites: it has no reserve, no rewind and nothing to fork. So what hidden queries would delete is those parts, and `kept_in_tables`, not the checkpoints.
 
-Hidden queries were not begun. Each of these is still needed, and none can be half done:
+Hidden queries were not begun, and were [weighed again later](sums-in-outages.md). Each of these is still needed, and none can be half done:
 
 1. **Results that are not cut.** A million prefixes don't fit in one final stage's frame, or in every console node's store. The hidden query's last stage must stay sliced, and its keepers must count in the proof of a suspension.
 2. **Late rows.** Today a withdrawal passes `ARG_MAX`. Frames carry it in a section that console nodes drop.

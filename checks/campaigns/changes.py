@@ -90,9 +90,9 @@ def check(c):
         if v < due or texts[q].get(v) == "refused" or isinstance(texts[q].get(v), int) and n < texts[q][v]: bad("Q6 " + name, n, v, due, texts[q].get(v), texts[q][due])
         sites = frozenset(s for s in c.at if s not in w.get("left_out_sites", ()) and region in ("", PLACES[s][0]))
         want = answer(q[:-2], n, sites, texts[q][0], min(texts[other][0] for other in QUERIES if other[:-2] == q[:-2]))
-        if (row["n"], row["s"]) != want and not w.get("kept_in_tables") and n < c.lacking.get(name, 1e18): bad("B1 " + name, w, want)
+        if (row["n"], row["s"]) != want and not ("ckpt" in name and w.get("left_out_sites")): bad("B1 " + name, w, want)
         dead = sum(site in sites and x == n for site, x in c.deaths)
-        if w["missing_sources"] != dead and q[:3] != "tab" and n > c.settled / 1000: bad("R9", w, dead)
+        if w["missing_sources"] != dead and not ("ckpt" in name and w.get("left_out_sites") and w.get("partial")) and q[:3] != "tab" and n > c.settled / 1000: bad("R9", w, dead)
     for key, end in c.ends.items(): bad("end " + key[1], key[0], end)
     for promise, cases in broken.items():
         if (promise, len(cases)) not in told: say("BROKEN", promise, len(cases), cases[:2], cases[-1])
@@ -157,7 +157,7 @@ def fault(c, dice, busy):
 
 def scenario(c):
     seed = int(os.environ.get("SEED", random.randrange(10**6))); dice = random.Random(seed); say("seed", seed, WORK)
-    c.covered, c.began, c.checked, c.changing, c.suspended, c.lacking, c.version = {}, {}, set(), set(), set(), {}, 0
+    c.covered, c.began, c.checked, c.changing, c.suspended, c.version = {}, {}, set(), set(), set(), 0
     c.deaths, c.trio = [], {s["name"]: s["ingest"][0] for s in c.call(c.nodes[0], "/v1/network")[1]["sites"]}; say(c.trio)
     for site in c.at:
         for k in range(3): spawn(probe, c, site, f"{site}-{k}")
@@ -177,13 +177,7 @@ def scenario(c):
     def changes(dice):
         while going.wait():
             spawn(change, c, random.Random(dice.random()), set(busy)); time.sleep(dice.expovariate(1 / 2.5))
-    def lacks():
-        while True:
-            for name in {k[1] for k in list(c.seen) if "ckpt" in k[1]}:
-                status, e = c.call(random.choice(c.nodes), "/v1/queries/" + name, timeout=1)
-                if status == 200 and e.get("tables_lack_sites") and name not in c.lacking: c.lacking[name] = e["first_window"]; say("lacks", name, e["tables_lack_sites"], e["first_window"])
-            time.sleep(1)
-    spawn(changes, random.Random(seed + 1)); spawn(lacks)
+    spawn(changes, random.Random(seed + 1))
     for _ in range(int(sys.argv[1])):
         going.set()
         for _ in range(2): fault(c, dice, busy); time.sleep(dice.choice([0, 1, 4]))

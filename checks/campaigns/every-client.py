@@ -737,8 +737,8 @@ def check_windows(last):
                     if shown[query, w] is core: check_rules("K10 K15 a change counts from its window", got, None, lambda m: m["window"] <= w if m["window"] else m["got"] < (w - 8) * 1000, lambda m: not m["window"] and m["sent"] <= event["got"], w * 1000)
                     continue
                 kind = v.life["kind"] if v.life else query
-                if event.get("partial") and not v.life and w > first + 65 and kind != "days": check("R16 K6 a query keeps its past", event.get("tables_lack_sites"), *told)
-                if event.get("kept_in_tables") or event.get("tables_lack_sites") or v.life and event.get("partial") or (want := expected(kind, w, out)) is None: continue
+                if event.get("partial") and not v.life and w > first + 65 and kind != "days": check("R16 K6 a query keeps its past", False, *told)
+                if v.life and event.get("partial") or (want := expected(kind, w, out)) is None: continue
                 promise = {"waits": "L6", "newest": "Q8 Q9 K1 L4", "days": "Q28 Q31", "large": "R11", "joined": "K10", "leaves": "Q12", "hop": "Q3"}.get(kind, "R1" if kind in LANTERNETS else "Q2")
                 check(f"B1 {'R15 ' * bool(out)}{promise} a window is exact", [{k: x for k, x in row.items() if k != "tag"} for row in got] == want[:10_000] and event.get("more_rows", 0) == max(0, len(want) - 10_000), *told, want[:4])
                 if got and "tag" in got[0]:

@@ -315,7 +315,7 @@ def scenario(c):
         for before, e in zip([None] + events, list(events)):
             w = e["window"]
             if not region and before and w != before["window"] + 1: problems["gap"].append((node, name, w - first))
-            if w > horizon or (q.startswith("ck") and (e.get("kept_in_tables") or e.get("tables_lack_sites"))): continue
+            if w > horizon or (q.startswith("ck") and e.get("left_out_sites")): continue
             head = json.dumps({k: v for k, v in e.items() if k not in ("late", "got")})
             if heads.setdefault((name, w), head) != head: problems["consoles differ"].append((name, w - first, head, heads[name, w]))
             used = frozenset(s for s in sites if s not in e.get("left_out_sites", []) and region in ("", PLACES[s][0]))

@@ -29,7 +29,7 @@ class Written:
         return f"QUERY {name} " + f"WITH ({self.option}) " * bool(self.option) + f"AS {self.sql};\n"
 
     def judge(self, record, event, sites):
-        if "kept_in_tables" in event or "tables_lack_sites" in event or (wanted := self.answer(record, event, sites)) is None:
+        if (wanted := self.answer(record, event, sites)) is None:
             return None
         return (got := [list(row.values()) for row in event["rows"]]) != wanted and f"{got}, not {wanted}"
 
@@ -69,7 +69,8 @@ def seen_before(record, event, sites):
 
 
 def summed_table(record, event, sites):
-    if not before(record.late, event["window"], sites):
+    """It keeps the earlier rows of the sites that it names."""
+    if "left_out_sites" not in event and not before(record.late, event["window"], sites):
         counts = collections.Counter((row["ts"] // 1000, row["n"] or 0) for row in before(record.rows, event["window"], sites))
         last = {key: count for (_, key), count in sorted(counts.items())}
         return [[len(last), sum(last.values()) or None]]

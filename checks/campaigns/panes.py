@@ -66,7 +66,7 @@ def differences(w, shape, region, own, input_from):
     start, end = bounds(shape, w["window"])
     if w.get("partial"): start = max(start, input_from)
     got, found = {r["o"]: (r["n"], r["s"]) for r in w["rows"]}, []
-    for site in set(REGIONS) - {*w.get("kept_in_tables", ()), *w.get("tables_lack_sites", ())}:
+    for site in set(REGIONS) - set(w.get("left_out_sites", ()) if shape.grouped else ()):
         is_read = site not in (*w.get("left_out_sites", ()), shape.without) and region in ("", REGIONS[site])
         counts = lambda r: is_read and r["o"] == site and r["k"] % shape.every == 0 and start <= r["ts"] // 1000 < end
         sure, perhaps = [r["k"] for rows in own.values() for r in rows if counts(r)], []

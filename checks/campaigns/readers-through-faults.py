@@ -23,7 +23,7 @@ create = lambda name, kind, tag: f"CREATE OR REPLACE QUERY {name} {TEXTS[kind].f
 dice, kinds, tags, consoles, switches, wrong = random.Random(SEED), {name: name for name in TEXTS}, iter(range(1, 10**6)), [], collections.defaultdict(dict), {}
 plain = lambda rows: sorted(json.dumps({k: v for k, v in row.items() if k != "tag"}, sort_keys=True) for row in rows)
 total = lambda rows, column: sum(row[column] for row in rows) if rows else None
-MARKS = ("rows", "partial", "left_out_sites", "missing_sources", "kept_in_tables", "tables_lack_sites")
+MARKS = ("rows", "partial", "left_out_sites", "missing_sources")
 
 
 def grouped(rows, *key):

@@ -65,7 +65,7 @@ def scenario(c):
         if console.query in TEXTS:
             answer = asking.ask(c, console.node, f"SELECT n, total FROM {console.query} WHERE window_time >= to_timestamp({first}) AND window_time <= to_timestamp({last}) ORDER BY window_time", 40)
             if answer != (200, [e["rows"][0] for e in console.windows if e["window"] <= last]): wrong["history of " + console.query].append(str(answer)[:200])
-        if marked := [e["window"] - upgraded for e in console.windows if e.get("tables_lack_sites")]: say(console.query, "lacks sites from", marked[0], "s after the upgrade")
+        if marked := [e["window"] - upgraded for e in console.windows if e.get("left_out_sites")]: say(console.query, "lacks sites from", marked[0], "s after the upgrade")
     raw = asking.ask(c, "a-2", f"SELECT count(*) AS n FROM m WHERE NOT late AND ts >= to_timestamp({first}) AND ts < to_timestamp({last})", 40)
     if raw != (200, [{"n": sum(len(rows[w]) for w in range(first, last))}]): wrong["raw rows"].append(raw)
     say(f"upgraded at {upgraded}: {sum(len(k.windows) for k in consoles)} windows, {sum(len(p.sent) for p in probes)} batches, {late} late rows, {len(rules)} changes;", c.problems())

@@ -54,7 +54,7 @@ def check(when, names):
         every = [row for p in own for batch, status, _ in list(p.sent) if status == 200 for row in batch["rows"] if row["ts"] // 1000 < last]
         rows = timely[last] if "plain" in name else [row for w in timely if w <= last for row in timely[w]] if "hours" in name else every
         wanted = [{"n": len(rows), "s": sum(row["k"] for row in rows) or None}]
-        if event and event.get("tables_lack_sites") and event.get("partial"):
+        if event and event.get("left_out_sites") and event.get("partial"):
             say(name, "admits that it lacks rows:", event["rows"], "of", wanted)
         elif not event or event["rows"] != wanted:
             fault(when, name, event, "wanted", wanted)

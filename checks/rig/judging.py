@@ -5,7 +5,7 @@ from decimal import Decimal
 from .drawn import Columns, as_json, drawn_row
 from .script import conclude, eventually, need, now, say, spawn, this_window
 
-FLAGS = ("partial", "left_out_sites", "missing_sources", "more_rows", "kept_in_tables", "tables_lack_sites")
+FLAGS = ("partial", "left_out_sites", "missing_sources", "more_rows")
 
 
 class Recorder:

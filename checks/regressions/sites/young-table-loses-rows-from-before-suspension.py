@@ -16,11 +16,11 @@ def scenario(c):
     need(eventually(lambda: keys() == [1, 2], 10), "the table was not filled")
     time.sleep(born + 80 - time.time())
     order(c, "sites/fra/suspend")
-    need(eventually(lambda: keys() == [1], 20), "fra was not left out")
+    need(eventually(lambda: "left_out_sites" in c.seen["ams-1", "q"][-1], 20), "fra was not left out")
     if not CONTROL: time.sleep(born + 140 - time.time())
     order(c, "sites/fra/resume")
-    need(eventually(lambda: "left_out_sites" not in c.seen["ams-1", "q"][-1], 70), "fra did not rejoin"); time.sleep(3)
-    say(c.seen["ams-1", "q"][-1], "tables_lack_sites:", c.call("ams-1", "/v1/queries/q")[1].get("tables_lack_sites"))
+    need(eventually(lambda: not c.call("ams-1", "/v1/queries/q")[1]["left_out_sites"], 70), "fra did not rejoin"); time.sleep(10)
+    say(c.seen["ams-1", "q"][-1])
     verdict(0, "the table has both keys") if keys() == [1, 2] else verdict(1, "the table has lost the key that fra sent 80 s before its suspension")
 
 

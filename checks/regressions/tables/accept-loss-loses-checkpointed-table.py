@@ -25,12 +25,13 @@ say(x.windows[-1])
 if not CONTROL:
     need(c.command("nodes", "accept-loss", lost[0], "--force").returncode == 0, "the loss was not accepted")
 c.command("site", "resume", "nyc")
-eventually(lambda: x.end or "left_out_sites" not in x.windows[-1], 60)
+counts = lambda: not c.api("queries/reg")[1]["left_out_sites"]
+eventually(lambda: x.end or counts(), 60)
 time.sleep(3)
 c.command("status")
 say(x.windows[-1], x.end)
 if not x.end:
-    need("left_out_sites" not in x.windows[-1] and x.flows(20), "nyc did not rejoin")
+    need(counts() and x.flows(20), "nyc did not rejoin")
     verdict(*((0, "the table went on") if rows(x)["ams"] >= before["ams"] else (1, f"the table had {before}, and has {rows(x)}")))
 c.command("query", "replace", "-", text=text("reg"))
 mended = Console(c, "ams-1", "reg")

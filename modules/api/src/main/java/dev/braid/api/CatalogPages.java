@@ -160,8 +160,6 @@ final class CatalogPages {
                 .mapToLong(use -> use.table().firstWindow())
                 .max()
                 .ifPresent(window -> page.put("tables_from_window", window));
-        if (!query.tables().isEmpty())
-            ApiJson.putTexts(page, "tables_lack_sites", query.sitesLackingInTables(state.topology()));
         ApiJson.putTexts(page, "left_out_sites", query.leftOutSites());
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
         ApiJson.putOptional(

@@ -85,7 +85,6 @@ final class SiteChanges {
                     if (old != null) noteGains(draft, old, changed);
                     if (changed.trios().isEmpty() && !changed.streams().isEmpty())
                         formTrios(draft, changed, groups.isEmpty() ? List.of(List.of()) : groups);
-                    if (old == null) checkBringsNoRowsBack(draft, List.of(site.name()));
                 },
                 () -> call.confirm(
                         before == null
@@ -205,7 +204,6 @@ final class SiteChanges {
                     draft.suspendedSites.removeAll(sites);
                     draft.forcedSites.removeAll(sites);
                     setRemoved(draft, sites, false);
-                    checkBringsNoRowsBack(draft, sites);
                 },
                 () -> call.confirm("Resumed " + String.join(", ", sites)
                         + "; each query counts it again once it seals on time and the query has gathered its history"
@@ -233,15 +231,6 @@ final class SiteChanges {
                     setRemoved(draft, List.of(site.name()), true);
                 },
                 () -> call.confirm("Questions do without the raw rows of " + site.name() + ", unless it is resumed"));
-    }
-
-    private void checkBringsNoRowsBack(Draft draft, List<String> sites) {
-        List<String> trios = draft.topology.trios().stream()
-                .filter(trio -> sites.contains(trio.site()))
-                .map(Trio::name)
-                .toList();
-        if (QuerySites.returningRows(context.view(), context.state(), draft, trios) instanceof String reason)
-            throw new Refusal(409, reason);
     }
 
     private static void setRemoved(Draft draft, List<String> sites, boolean removed) {

@@ -38,6 +38,17 @@ class SiteRemovalTest {
     }
 
     @Test
+    void aResumeEndsTheForceOfASuspension() {
+        form(2, 1, false);
+        var asked = new NodeId("europe1-1");
+        String site = rig.catalog().topology().trios().getLast().site();
+        rig.requestAt(asked, "POST", "sites/" + site + "/suspend?force=true", "");
+        assertThat(rig.live().getFirst().control.parts().state().forcedSites()).containsExactly(site);
+        rig.requestAt(asked, "POST", "sites/" + site + "/resume", "");
+        assertThat(rig.live().getFirst().control.parts().state().forcedSites()).isEmpty();
+    }
+
+    @Test
     void twinsPartAgainWhenTheDrainIsCalledOff() {
         drain(1, 1, false);
         assertThat(rig.requestAt(new NodeId("europe1-1"), "POST", "nodes/" + LAST + "/undrain", "")

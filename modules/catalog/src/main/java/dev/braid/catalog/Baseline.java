@@ -2,23 +2,21 @@ package dev.braid.catalog;
 
 import dev.braid.cluster.NodeId;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A recent state of a table that has no shares. With the trios' logs since, it gives the table at any later window, so no replica
- * holds anything that can't be replaced. Applying a change to a LATEST again does no harm, so only those of panes have checkpoints of one window.
+ * holds anything that can't be replaced.
  *
  * @param fromWindow the first in which the table must take changes
  * @param rightFromWindow the first in which all its rows are right, or 0 for the table's beginning
  * @param inputFromWindow the oldest input that those changes depend on
  * @param regional whether each region's checkpoints have just its own keys. Those of a region that is left out stay for its return.
- * @param absentSites it has none of their rows, sorted
  * @param lackingSites it lacks some of their rows, sorted
  * @param replayable whether its version would come to the same rows from the table's beginning
- * @param rewinds the regions that start earlier than the rest
  * @param missed what its version's first baseline lacked. Later ones keep it, since a frame must never change.
  */
 public record Baseline(
@@ -27,16 +25,9 @@ public record Baseline(
         long inputFromWindow,
         boolean regional,
         List<Checkpoint> checkpoints,
-        List<String> absentSites,
         List<String> lackingSites,
         boolean replayable,
-        List<Rewind> rewinds,
         @Nullable MissedArrivals missed) {
-    public Baseline {
-        // Release 0.5 stored none.
-        rewinds = Objects.requireNonNullElse(rewinds, List.of());
-    }
-
     /**
      * A partition's state before a window, and the nodes that keep it on disk.
      *
@@ -52,29 +43,10 @@ public record Baseline(
         }
     }
 
-    /** A region that was left out takes its changes from where its own checkpoints lie. Only its own trios need to have that input. */
-    public record Rewind(String region, long fromWindow, long inputFromWindow) {
-        public Rewind replayingMore(long windows, Table table) {
-            return new Rewind(
-                    region,
-                    Math.max(fromWindow - windows, table.firstSeenIn()),
-                    Math.max(inputFromWindow - windows, table.inputFromWindow()));
-        }
-    }
-
     /** The table while it was empty. */
     public static Baseline beginning(Table table, boolean regional) {
         return new Baseline(
-                table.firstSeenIn(),
-                0,
-                table.inputFromWindow(),
-                regional,
-                List.of(),
-                List.of(),
-                List.of(),
-                true,
-                List.of(),
-                null);
+                table.firstSeenIn(), 0, table.inputFromWindow(), regional, List.of(), List.of(), true, null);
     }
 
     public boolean isBeginning() {
@@ -90,53 +62,7 @@ public record Baseline(
 
     public Baseline with(List<Checkpoint> changed) {
         return new Baseline(
-                fromWindow,
-                rightFromWindow,
-                inputFromWindow,
-                regional,
-                changed,
-                absentSites,
-                lackingSites,
-                replayable,
-                rewinds,
-                missed);
-    }
-
-    /** As a replica in this zone starts from it. */
-    public Baseline in(String zone) {
-        for (Rewind rewind : rewinds)
-            if (rewind.region().equals(zone))
-                return new Baseline(
-                        rewind.fromWindow(),
-                        rightFromWindow,
-                        rewind.inputFromWindow(),
-                        regional,
-                        checkpoints,
-                        absentSites,
-                        lackingSites,
-                        replayable,
-                        List.of(),
-                        missed);
-        return this;
-    }
-
-    /** With a rewind that brings back all that it lacks of these sites. */
-    public Baseline rewinding(Rewind added, List<String> sites) {
-        long rightFrom = checkpointsFor(List.of(added.region())).stream()
-                .mapToLong(Checkpoint::window)
-                .reduce(rightFromWindow, Math::max);
-        return new Baseline(
-                fromWindow,
-                rightFrom,
-                inputFromWindow,
-                regional,
-                checkpoints,
-                absentSites,
-                lackingSites.stream().filter(site -> !sites.contains(site)).toList(),
-                false,
-                Stream.concat(rewinds.stream().filter(old -> !old.region().equals(added.region())), Stream.of(added))
-                        .toList(),
-                missed);
+                fromWindow, rightFromWindow, inputFromWindow, regional, changed, lackingSites, replayable, missed);
     }
 
     /** For a table that its input would fill with further rows of these sites. */
@@ -145,31 +71,26 @@ public record Baseline(
                 .distinct()
                 .sorted()
                 .toList();
-        return new Baseline(
-                fromWindow,
-                rightFromWindow,
-                inputFromWindow,
-                regional,
-                checkpoints,
-                absentSites,
-                all,
-                false,
-                rewinds,
-                missed);
+        return new Baseline(fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, all, false, missed);
+    }
+
+    /** How many of the sites that count it lacks rows of. */
+    public long lackedBesides(Collection<String> leftOut) {
+        return lackingSites.stream().filter(site -> !leftOut.contains(site)).count();
+    }
+
+    /** Puts first the baseline that a site's return would go back to, while the other left-out sites stay away. */
+    public static Comparator<Baseline> forReturnOf(String site, List<String> leftOut) {
+        List<String> away =
+                leftOut.stream().filter(other -> !other.equals(site)).toList();
+        return Comparator.comparing((Baseline baseline) -> baseline.lackingSites.contains(site))
+                .thenComparingLong(baseline -> baseline.lackedBesides(away))
+                .thenComparingLong(baseline -> -baseline.fromWindow);
     }
 
     public Baseline replayable(boolean changed) {
         return new Baseline(
-                fromWindow,
-                rightFromWindow,
-                inputFromWindow,
-                regional,
-                checkpoints,
-                absentSites,
-                lackingSites,
-                changed,
-                rewinds,
-                missed);
+                fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, lackingSites, changed, missed);
     }
 
     /** The same checkpoints, with the changes of so many earlier windows applied again. */
@@ -180,12 +101,8 @@ public record Baseline(
                 Math.max(inputFromWindow - windows, table.inputFromWindow()),
                 regional,
                 checkpoints,
-                absentSites,
                 lackingSites,
                 false,
-                rewinds.stream()
-                        .map(rewind -> rewind.replayingMore(windows, table))
-                        .toList(),
                 missed);
     }
 
@@ -203,10 +120,8 @@ public record Baseline(
                 inputFromWindow,
                 regional,
                 checkpoints,
-                absentSites,
                 lackingSites,
                 replayable && arrivals == null,
-                rewinds,
                 arrivals);
     }
 }

@@ -1,6 +1,5 @@
 package dev.braid.catalog;
 
-import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
@@ -171,7 +170,7 @@ public record Query(
     /** A version that gives the very same rows for these windows. */
     public Query copy(long newId, long first, long end) {
         List<TableUse> settled = tables.stream()
-                .map(use -> use.with(use.baseline(), null, use.reserve()))
+                .map(use -> use.with(use.baseline(), null, use.reserves()))
                 .toList();
         return new Query(
                 newId,
@@ -264,15 +263,6 @@ public record Query(
         return plan.hasUnboundedHistory();
     }
 
-    /** The sites that it leaves out, but whose earlier rows may be in its baselines. */
-    public List<String> sitesKeptInTables(Topology topology) {
-        return leftOutSites.stream()
-                .filter(name -> topology.findSite(name) instanceof Site site
-                        && tables.stream()
-                                .anyMatch(use -> use.mayHaveRowsOf(site, plan, Zones.regions(topology, trios))))
-                .toList();
-    }
-
     /** The sites that it counts, though its tables lack some of their earlier rows. */
     public List<String> sitesLackingInTables() {
         return tables.stream()
@@ -303,17 +293,6 @@ public record Query(
                 .filter(trios::contains)
                 .distinct()
                 .toList();
-    }
-
-    /** For a version that is still to be added: with these trios, whose sites are then not left out. */
-    public Query counting(List<String> counted, Topology topology) {
-        List<String> sites =
-                counted.stream().map(trio -> topology.trio(trio).site()).toList();
-        return changed(copy -> {
-            copy.trios = counted;
-            copy.leftOutSites =
-                    leftOutSites.stream().filter(site -> !sites.contains(site)).toList();
-        });
     }
 
     /** For a version that is still to be added. */

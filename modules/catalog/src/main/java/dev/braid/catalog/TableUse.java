@@ -6,7 +6,6 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.StageTable;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseline where a replica with no state starts, and any new version that reads the table
  * @param proposed a later one, which takes its place once two nodes keep it
- * @param reserve the baseline from before some sites were left out, from which they can be counted again
+ * @param reserves for the sites that are left out, the baselines from before they went. A site that returns is counted from there.
  * @param slices how many its stage had when the version stopped, or 0
  * @param lostShares by trio, the window at which a share began again. It is fixed for a version, so all its replicas read the same rows.
  */
@@ -30,10 +29,11 @@ public record TableUse(
         Table table,
         @Nullable Baseline baseline,
         @Nullable Baseline proposed,
-        @Nullable Baseline reserve,
+        List<Baseline> reserves,
         int slices,
         SortedMap<String, Long> lostShares) {
     public TableUse {
+        reserves = Objects.requireNonNullElse(reserves, List.of());
         lostShares = Objects.requireNonNullElse(lostShares, Collections.emptySortedMap());
     }
 
@@ -41,19 +41,19 @@ public record TableUse(
     public static TableUse of(StageTable latest, Table table) {
         Baseline baseline = table.hasShares() ? null : Baseline.beginning(table, latest.regional());
         return new TableUse(
-                latest.stage(), latest.operator(), table, baseline, null, null, 0, Collections.emptySortedMap());
+                latest.stage(), latest.operator(), table, baseline, null, List.of(), 0, Collections.emptySortedMap());
     }
 
     public boolean isAt(int otherStage, int otherOperator) {
         return stage == otherStage && operator == otherOperator;
     }
 
-    public TableUse with(@Nullable Baseline current, @Nullable Baseline next, @Nullable Baseline earlier) {
+    public TableUse with(@Nullable Baseline current, @Nullable Baseline next, List<Baseline> earlier) {
         return new TableUse(stage, operator, table, current, next, earlier, slices, lostShares);
     }
 
     public TableUse inSlices(int count) {
-        return new TableUse(stage, operator, table, baseline, proposed, reserve, count, lostShares);
+        return new TableUse(stage, operator, table, baseline, proposed, reserves, count, lostShares);
     }
 
     /** For a version that is made now: with the shares as these trios keep them. */
@@ -61,7 +61,7 @@ public record TableUse(
         var lost = new TreeMap<String, Long>();
         for (TrioInput input : inputs)
             if (input.sharesLostBefore().get(table.shareKey()) instanceof Long window) lost.put(input.trio(), window);
-        return new TableUse(stage, operator, table, baseline, proposed, reserve, slices, lost);
+        return new TableUse(stage, operator, table, baseline, proposed, reserves, slices, lost);
     }
 
     /** The first window whose changes a trio's share holds. */
@@ -77,9 +77,13 @@ public record TableUse(
                         || rollup(plan).keptFrom(window) < firstWindowAt(trio));
     }
 
+    /** Those that a later version can begin from. */
+    public Stream<Baseline> starts() {
+        return Stream.concat(Stream.ofNullable(baseline), reserves.stream());
+    }
+
     public List<Baseline.Checkpoint> checkpoints() {
-        return Stream.of(baseline, proposed, reserve)
-                .filter(Objects::nonNull)
+        return Stream.concat(Stream.ofNullable(proposed), starts())
                 .flatMap(kept -> kept.checkpoints().stream())
                 .toList();
     }
@@ -103,16 +107,5 @@ public record TableUse(
     public boolean isFedBy(Site site, QueryPlan plan) {
         return StageTable.sources(plan, stage, operator).stream()
                 .anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
-    }
-
-    /**
-     * Whether a version with this plan, which counts these regions, may get rows of a site from the baseline. Checkpoints can't be taken
-     * apart, but a region that is left out whole takes its keys with it.
-     */
-    public boolean mayHaveRowsOf(Site site, QueryPlan plan, Collection<String> regions) {
-        if (baseline == null || baseline.isBeginning()) return false;
-        if (baseline.absentSites().contains(site.name())) return false;
-        if (baseline.regional() && !regions.contains(site.region())) return false;
-        return isFedBy(site, plan);
     }
 }

@@ -98,8 +98,6 @@ final class EventEncoder {
             if (window.partial()) json.writeBooleanField("partial", true);
             writeLateness(json, window.latenessWindows());
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
-            if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());
-            if (!window.tablesLackSites().isEmpty()) Json.texts(json, "tables_lack_sites", window.tablesLackSites());
             if (window.moreRows() > 0) json.writeNumberField("more_rows", window.moreRows());
         });
         String unclosed = new String(fields, 0, fields.length - 1, StandardCharsets.UTF_8);

@@ -22,8 +22,7 @@ class EventEncoderTest {
     @Test
     void onlyAPartialWindowSaysSo() {
         var encoder = new EventEncoder("q");
-        var partial =
-                new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true, 0, null, Schema.of());
+        var partial = new ResultWindow(1, 0, List.of(), new byte[0], 0, true, 0, null, Schema.of());
         assertThat(encoder.sharedHead(partial, false)).asString().contains("\"partial\":true");
         assertThat(encoder.sharedHead(new ResultWindow(2, 0, List.of(), new byte[0]), false))
                 .asString()
@@ -33,8 +32,7 @@ class EventEncoderTest {
     @Test
     void eachTenantsPartOfAWindowHasItsOwnCountOfFurtherRows() {
         var encoder = new EventEncoder("q");
-        var cut =
-                new ResultWindow(1, 0, List.of(), new byte[0], 500, List.of(), List.of(), false, 0, null, Schema.of());
+        var cut = new ResultWindow(1, 0, List.of(), new byte[0], 500, false, 0, null, Schema.of());
         var whole = new ResultWindow(1, 0, List.of(), new byte[0]);
         for (int turn = 0; turn < 2; turn++) {
             assertThat(encoder.sharedHead(cut, false)).asString().contains("\"more_rows\":500");

@@ -126,16 +126,6 @@ class WindowNotesTest {
 
     private static ResultWindow noted(ResultWindow window, long moreRows, boolean partial, TenantLayout tenants) {
         return new ResultWindow(
-                window.window(),
-                0,
-                List.of(),
-                window.rowsJson(),
-                moreRows,
-                List.of(),
-                List.of(),
-                partial,
-                0,
-                tenants,
-                window.columns());
+                window.window(), 0, List.of(), window.rowsJson(), moreRows, partial, 0, tenants, window.columns());
     }
 }

@@ -19,8 +19,7 @@ public final class InheritedMarks {
 
     /** Takes note of one of the input's windows. */
     public void add(long window, ResultMarks own, long moreRows, Schema columns) {
-        ResultMarks marks = own.and(
-                new ResultMarks(moreRows > 0 || input.lackingIn(columns) != null, List.of(), List.of(), List.of()));
+        ResultMarks marks = own.and(new ResultMarks(moreRows > 0 || input.lackingIn(columns) != null, List.of()));
         if (marks.equals(ResultMarks.NONE)) return;
         boolean goesOn = !runs.isEmpty()
                 && runs.getLast().last == window - 1

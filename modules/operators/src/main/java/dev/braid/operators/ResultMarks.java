@@ -10,35 +10,28 @@ import java.util.stream.Stream;
  *
  * @param partial it lacks some of its past, or for a reader, some of its rows were cut off
  */
-public record ResultMarks(
-        boolean partial, List<String> leftOutSites, List<String> keptInTables, List<String> tablesLackSites) {
-    public static final ResultMarks NONE = new ResultMarks(false, List.of(), List.of(), List.of());
+public record ResultMarks(boolean partial, List<String> leftOutSites) {
+    public static final ResultMarks NONE = new ResultMarks(false, List.of());
 
     public ResultMarks and(ResultMarks other) {
         if (other.equals(NONE)) return this;
         return new ResultMarks(
                 partial || other.partial,
-                union(leftOutSites, other.leftOutSites),
-                union(keptInTables, other.keptInTables),
-                union(tablesLackSites, other.tablesLackSites));
+                Stream.concat(leftOutSites.stream(), other.leftOutSites.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     public byte[] encode() {
         return new WireWriter()
                 .bool(partial)
                 .list(leftOutSites, WireWriter::text)
-                .list(keptInTables, WireWriter::text)
-                .list(tablesLackSites, WireWriter::text)
                 .toBytes();
     }
 
     public static ResultMarks decode(byte[] bytes) {
         var in = new WireReader(bytes);
-        return new ResultMarks(
-                in.bool(), in.list(WireReader::text), in.list(WireReader::text), in.list(WireReader::text));
-    }
-
-    private static List<String> union(List<String> one, List<String> other) {
-        return Stream.concat(one.stream(), other.stream()).distinct().sorted().toList();
+        return new ResultMarks(in.bool(), in.list(WireReader::text));
     }
 }

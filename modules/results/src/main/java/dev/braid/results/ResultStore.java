@@ -45,8 +45,7 @@ final class ResultStore {
     final WindowStore store;
 
     private final List<String> leftOutSites;
-    private final List<String> keptInTables;
-    private final List<String> tablesLackSites;
+    private final ResultMarks ofTables;
     private final long wholeFrom;
     private final long latenessWindows;
     private final Schema columns;
@@ -60,8 +59,7 @@ final class ResultStore {
         passing = new WindowCache(room, 2 * READ_WINDOWS);
         store = new WindowStore(platform, directory(query));
         leftOutSites = query.withoutTimeline().leftOutSites();
-        keptInTables = query.sitesKeptInTables(topology);
-        tablesLackSites = query.sitesLackingInTables(topology);
+        ofTables = new ResultMarks(false, query.sitesLackingInTables(topology));
         latenessWindows = query.plan().latenessWindows();
         columns = query.plan().output();
         wholeFrom = query.wholeFromWindow();
@@ -170,7 +168,7 @@ final class ResultStore {
             in.skip(1);
             leftOut = in.list(WireReader::text);
         }
-        var marks = new ResultMarks(window < wholeFrom, leftOut, keptInTables, tablesLackSites);
+        var marks = new ResultMarks(window < wholeFrom, leftOut).and(ofTables);
         if (stored[in.position()] == INHERITED) {
             in.skip(1);
             marks = marks.and(ResultMarks.decode(in.bytes()));
@@ -181,8 +179,6 @@ final class ResultStore {
                 marks.leftOutSites(),
                 in.raw(in.remaining()),
                 moreRows,
-                marks.keptInTables(),
-                marks.tablesLackSites(),
                 marks.partial(),
                 latenessWindows,
                 tenants,

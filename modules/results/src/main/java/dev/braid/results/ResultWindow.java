@@ -11,10 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
  *
+ * @param leftOutSites those whose rows it lacks, wholly or in what it looks back on, sorted
  * @param partial whether it looks back on input from before the query began, or that was no longer kept, or on a result that was cut or partial
  * @param moreRows how many further rows were cut off because the result was too large
- * @param keptInTables those of the sites left out whose earlier rows may count all the same
- * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
  * @param latenessWindows how much later than usual it was due
  * @param tenants null unless its version has a tenant column
  * @param columns those of the version that gave it
@@ -25,8 +24,6 @@ public record ResultWindow(
         List<String> leftOutSites,
         byte[] rowsJson,
         long moreRows,
-        List<String> keptInTables,
-        List<String> tablesLackSites,
         boolean partial,
         long latenessWindows,
         @Nullable TenantLayout tenants,
@@ -34,11 +31,11 @@ public record ResultWindow(
     private static final byte[] NO_ROWS = {'[', ']'};
 
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null, Schema.of());
+        this(window, missingSources, leftOutSites, rowsJson, 0, false, 0, null, Schema.of());
     }
 
     public ResultMarks marks() {
-        return new ResultMarks(partial, leftOutSites, keptInTables, tablesLackSites);
+        return new ResultMarks(partial, leftOutSites);
     }
 
     /** As a tenant sees it. It must have {@link #tenants}. */
@@ -54,16 +51,6 @@ public record ResultWindow(
 
     private ResultWindow with(byte[] rows, long cutOff) {
         return new ResultWindow(
-                window,
-                missingSources,
-                leftOutSites,
-                rows,
-                cutOff,
-                keptInTables,
-                tablesLackSites,
-                partial,
-                latenessWindows,
-                null,
-                columns);
+                window, missingSources, leftOutSites, rows, cutOff, partial, latenessWindows, null, columns);
     }
 }

@@ -89,8 +89,7 @@ final class QueryRun {
                     Stream.concat(rows.stream().filter(input -> !without.contains(input.site())), results.stream())
                             .toList());
             if (without.equals(leftOut.of(name, window)))
-                newest = new Given(
-                        result, new ResultMarks(run.isPartial(window), without, List.of(), List.of()).and(inherited));
+                newest = new Given(result, new ResultMarks(run.isPartial(window), without).and(inherited));
         }
         return Objects.requireNonNull(newest);
     }

@@ -22,8 +22,8 @@ class LostShareTest extends TableScenario {
         long own = fillBothSites();
         rebuild(true);
         assertThat(keysAfter(25)).isEqualTo(own);
-        assertThat(last().leftOutSites()).isEmpty();
-        assertThat(last().tablesLackSites()).containsExactly("s2");
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(last().leftOutSites()).containsExactly("s2");
         assertThat(last().partial()).isTrue();
 
         long refilled = keysAfterFeeding("s2", 1);
@@ -48,7 +48,7 @@ class LostShareTest extends TableScenario {
         assertThat(send("POST queries", query("n", TABLE))).isEqualTo(200);
         follow();
         assertThat(keysAfter(40)).isEqualTo(own);
-        assertThat(last().tablesLackSites()).containsExactly("s2");
+        assertThat(last().leftOutSites()).containsExactly("s2");
     }
 
     @Test
@@ -62,7 +62,7 @@ class LostShareTest extends TableScenario {
         sources.forEach(SimulatedSource::stop);
         rebuild(true);
         world.runFor(Duration.ofSeconds(40));
-        assertThat(last().tablesLackSites()).containsExactly("s2");
+        assertThat(last().leftOutSites()).containsExactly("s2");
         long now = Windows.of(world.millis());
         assertThat(newest().triosLackingAt(now + 7000)).containsExactly("s2");
         assertThat(newest().triosLackingAt(now + 7300)).isEmpty();

@@ -23,22 +23,13 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
              {"name": "s2-3", "peer": "s2:7003", "http": "s2:8003"}]}""";
 
     @Test
-    void ifTheSuspensionIsForcedTheWindowsSaySoAndAResumeLosesNoRow() {
-        suspendS1();
-        assertThat(send("POST sites/s1/suspend force=true", "")).isEqualTo(200);
+    void theRegionHasItsEarlierRowsAgainAndAResumeLosesNoRow() {
+        long without = suspendS1();
         addS2();
-        assertThat(lastWindow().keptInTables()).containsExactly("s1");
+        assertThat(keysAfter(1)).isGreaterThan(without);
         Requests.ok(cluster, ASKED, "POST sites/s1/resume", "");
         assertThat(keysAfter(20)).isEqualTo(keysFromAllInput());
         new ResultCheck(cluster, sources, deliveries).run();
-    }
-
-    @Test
-    void otherwiseTheSiteIsRefusedAndTheSuspendedSitesRowsStayOut() {
-        long keys = suspendS1();
-        assertThat(send("POST sites", NEW_SITE)).isEqualTo(409);
-        assertThat(cluster.catalog().topology().findSite("s2")).isNull();
-        assertThat(keysAfter(20)).isEqualTo(keys);
     }
 
     /** Simulator seed 258. */
@@ -55,7 +46,6 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
                 .isTrue();
         keysAfter(20);
         assertThat(lastWindow().leftOutSites()).containsExactly("s2");
-        assertThat(lastWindow().keptInTables()).isEmpty();
 
         feed("s2");
         long without = keysAfter(10);
@@ -64,7 +54,6 @@ class NewSiteInSuspendedRegionTest extends TableScenario {
         Requests.ok(cluster, ASKED, "POST sites/s2/resume", "");
         assertThat(keysAfter(30)).isEqualTo(keysFromAllInput()).isGreaterThan(without);
         assertThat(lastWindow().leftOutSites()).isEmpty();
-        assertThat(lastWindow().tablesLackSites()).isEmpty();
     }
 
     private long suspendS1() {

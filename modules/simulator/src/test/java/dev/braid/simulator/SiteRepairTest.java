@@ -92,42 +92,13 @@ class SiteRepairTest extends TableScenario {
         await(() -> oldestKept() > mended, 150);
     }
 
-    @Test
-    void forcingOneSitesSuspensionLeavesAnothersRowsCounted() {
-        start(DERIVED_TABLE);
-        fillAndExpire();
-        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
-        run(5);
-        request("POST sites/s0/suspend", "");
-        run(10);
-        assertThat(newest().leftOutSites()).isEmpty();
-        request("POST sites/s2/suspend?force=true", "");
-        run(20);
-        assertThat(newest().leftOutSites()).containsExactly("s2");
-    }
-
-    @Test
-    void aResumeEndsTheForceOfASuspension() {
-        start(DERIVED_TABLE);
-        fillAndExpire();
-        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
-        run(5);
-        request("POST sites/s2/suspend?force=true", "");
-        request("POST sites/s2/resume", "");
-        await(() -> newest().leftOutSites().isEmpty(), 20);
-        request("POST sites/s2/suspend", "");
-        run(10);
-        assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(status()).contains("q still counts it: a LATEST table of q has rows of s2");
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 250, 500, 750})
-    void soItDoesIfTheSiteIsSuspendedAgainBeforeItsFirstWindow(int millis) {
+    void aSiteCanBeSuspendedAgainBeforeItsFirstWindow(int millis) {
         start(
                 DERIVED_TABLE
                         + " t LEFT JOIN (SELECT DISTINCT target FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '10' SECOND)) l ON t.target = l.target");
-        fillAndExpire();
+        long keys = fillAndExpire();
         request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
         run(5);
         request("POST sites/s2/suspend?force=true", "");
@@ -136,8 +107,8 @@ class SiteRepairTest extends TableScenario {
         await(() -> newest().leftOutSites().isEmpty(), 20);
         assertThat(newest().firstWindow()).isGreaterThan(Windows.of(world.millis()));
         request("POST sites/s2/suspend", "");
-        run(30);
-        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(keysAfter(30)).isEqualTo(keys);
+        assertThat(newest().leftOutSites()).containsExactly("s2");
     }
 
     @Test
@@ -393,7 +364,7 @@ class SiteRepairTest extends TableScenario {
         sources.forEach(source -> source.stop());
         long keys = keysAfter(60);
         request("POST sites/s2/suspend", "");
-        assertThat(keysAfter(75)).isZero();
+        assertThat(keysAfter(75)).isEqualTo(keys);
         request("POST sites/s2/resume", "");
         assertThat(keysAfter(30)).isPositive().isEqualTo(keys);
     }
@@ -408,8 +379,8 @@ class SiteRepairTest extends TableScenario {
         loseAndReopen("s2");
         assertThat(keysAfter(150)).isPositive().isEqualTo(keys);
         var window = deliveries.of("q").lastEntry().getValue();
-        assertThat(window.leftOutSites()).isEmpty();
-        assertThat(window.tablesLackSites()).containsExactly("s2");
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(window.leftOutSites()).containsExactly("s2");
         request("POST queries", query("m", DERIVED_TABLE));
         assertThat(keysAfter(30)).isEqualTo(keys);
     }

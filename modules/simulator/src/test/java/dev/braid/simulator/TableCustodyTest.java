@@ -81,7 +81,7 @@ class TableCustodyTest extends TableScenario {
 
     /** Simulator seed 71002695. A version that is begun anew before each first window never gives one. */
     @Test
-    void aSuspendedSiteThatATableMustGoOnCountingRenewsNoVersion() {
+    void aResumeBesideAnotherSuspendedSiteRenewsTheVersionOnce() {
         startScript(query("n", DERIVED_TABLE) + "; CREATE QUERY other AS SELECT COUNT(*) AS n FROM seen", PLANNER);
         long keys = fillAndExpire();
         assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
@@ -89,7 +89,7 @@ class TableCustodyTest extends TableScenario {
         assertThat(send("POST sites/s0/suspend", "")).isEqualTo(200);
         keysAfter(10);
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
-        await(() -> newest().leftOutSites().isEmpty(), 30);
+        await(() -> newest().leftOutSites().equals(List.of("s0")), 30);
         long resumed = newest().id();
         assertThat(keysAfter(20)).isEqualTo(keys);
         assertThat(newest().id()).isEqualTo(resumed);
@@ -314,46 +314,31 @@ class TableCustodyTest extends TableScenario {
     }
 
     @Test
-    void aSuspensionWaitsForForceIfATableWouldKeepTheSitesRowsAndItsWindowsThenSaySo() {
+    void aTableKeepsTheEarlierRowsOfASuspendedSiteAndItsWindowsNameTheSite() {
         start(DERIVED_TABLE);
         feed("s2");
         long keys = fillAndExpire();
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(409);
-        // With a query that can go on, the order stands, and keeps the other from no further change.
-        assertThat(send("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements"))
-                .isEqualTo(200);
-        assertThat(Requests.ok(cluster, new NodeId("s1-1"), "POST sites/s2/suspend", "")
-                        .get("result")
-                        .asText())
-                .contains("q still waits: a LATEST table of q has rows of s2");
-        assertThat(send("POST queries", query("k", DERIVED_TABLE))).isEqualTo(200);
-        long replaced = newest().id();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
         assertThat(keysAfter(10)).isEqualTo(keys);
-        assertThat(newest().id()).isEqualTo(replaced);
-        assertThat(lastWindow().leftOutSites()).isEmpty();
-
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
-        keysAfter(10);
-        assertThat(lastWindow().keptInTables())
-                .containsExactly("s2")
-                .isEqualTo(lastWindow().leftOutSites());
+        assertThat(lastWindow().leftOutSites()).containsExactly("s2");
         assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
-        keysAfter(10);
-        assertThat(lastWindow().keptInTables()).containsExactly("s2");
+        assertThat(keysAfter(10)).isEqualTo(keys);
+        assertThat(lastWindow().leftOutSites()).containsExactly("s2");
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
-        keysAfter(20);
-        assertThat(lastWindow().keptInTables()).isEmpty();
+        assertThat(keysAfter(20)).isEqualTo(keys);
+        assertThat(lastWindow().leftOutSites()).isEmpty();
+        assertThat(lastWindow().partial()).isFalse();
     }
 
     @Test
-    void aRegionalTableLeavesAWholeRegionOutWithoutForce() {
+    void aRegionThatIsLeftOutWholeTakesItsKeysWithIt() {
         start(REGIONAL_TABLE);
         feed("s1");
         long keys = fillAndExpire();
         assertThat(send("POST sites/s1/suspend", "")).isEqualTo(200);
         assertThat(keysAfter(10)).isBetween(50L, keys - 50);
         assertThat(lastWindow().leftOutSites()).containsExactly("s1");
-        assertThat(lastWindow().keptInTables()).isEmpty();
     }
 
     @Test
@@ -422,8 +407,8 @@ class TableCustodyTest extends TableScenario {
         Requests.ok(cluster, asked, "POST sites/s1/resume", "");
         assertThat(keysAfter(30)).isEqualTo(keys);
         var window = deliveries.of("q").lastEntry().getValue();
-        assertThat(window.leftOutSites()).isEmpty();
-        assertThat(window.tablesLackSites()).isEmpty();
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(window.leftOutSites()).containsExactly("s1");
     }
 
     @Test

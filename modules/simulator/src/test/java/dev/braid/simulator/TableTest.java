@@ -38,9 +38,7 @@ class TableTest extends TableScenario {
         assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        if (!newest().hasUnboundedHistory())
-            assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
-        else suspendByForceAlone();
+        suspend();
         assertThat(keysAfter(8)).isEqualTo(keys);
         for (NodeId member : cluster.ingestNodes(site("s0"))) {
             cluster.machine(member).losePower();
@@ -66,7 +64,7 @@ class TableTest extends TableScenario {
         world.runFor(Duration.ofSeconds(8));
         sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(130));
-        suspendByForceAlone();
+        suspend();
         assertThat(keysAfter(15)).isBetween(50L, keys);
         heal.run();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -78,7 +76,7 @@ class TableTest extends TableScenario {
     void aCheckpointedTableNamesTheSiteWhoseRowsExpiredWhileItWasSuspended() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
-        suspendByForceAlone();
+        suspend();
         keysAfter(10);
         expire();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -92,7 +90,7 @@ class TableTest extends TableScenario {
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         Query before = newest();
-        suspendByForceAlone();
+        suspend();
         keysAfter(70);
         // All at once, since a holder that has lost its copy fetches another.
         String former = "replica/" + Dataflow.fileName(before);
@@ -108,10 +106,11 @@ class TableTest extends TableScenario {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        suspendByForceAlone();
+        suspend();
         keysAfter(70);
-        assertThat(newest().tables().getFirst().reserve().checkpoints()).isNotEmpty();
-        for (var checkpoint : newest().tables().getFirst().reserve().checkpoints())
+        assertThat(newest().tables().getFirst().reserves().getFirst().checkpoints())
+                .isNotEmpty();
+        for (var checkpoint : newest().tables().getFirst().reserves().getFirst().checkpoints())
             for (NodeId holder : checkpoint.holders()) {
                 cluster.machine(holder).losePower();
                 cluster.machine(holder).disk().wipe();
@@ -357,9 +356,7 @@ class TableTest extends TableScenario {
         nodes.forEach(Machine::start);
     }
 
-    /** A checkpointed table would keep the site's rows. */
-    private void suspendByForceAlone() {
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(409);
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+    private void suspend() {
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
     }
 }

@@ -184,7 +184,7 @@ class UpgradedTablesTest extends ScriptScenario {
     }
 
     private static TableUse with(TableUse use, Table table) {
-        return new TableUse(use.stage(), use.operator(), table, use.baseline(), null, null, 0, use.lostShares());
+        return new TableUse(use.stage(), use.operator(), table, use.baseline(), null, List.of(), 0, use.lostShares());
     }
 
     private void upgrade(BiFunction<Query, TableUse, TableUse> asStored) {

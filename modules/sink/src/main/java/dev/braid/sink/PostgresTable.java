@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A table with a row for each window. Its primary key keeps a window from being written twice. */
@@ -21,17 +20,7 @@ final class PostgresTable implements Destination {
     private static final String COLUMNS = """
             query text NOT NULL, window_number bigint NOT NULL, window_start timestamptz NOT NULL,
             missing_sources integer NOT NULL, left_out_sites json, more_rows bigint NOT NULL, rows json NOT NULL,
-            kept_in_tables json, tables_lack_sites json, partial boolean NOT NULL DEFAULT false,
-            PRIMARY KEY (query, window_number)""";
-
-    /** A column that few windows fill, named as its field of the event. */
-    private record Rare(String name, String type, String constraint) {}
-
-    /** A table that an earlier release made lacks these. They are added only when needed, since that takes the owner's rights. */
-    private static final List<Rare> RARE_COLUMNS = List.of(
-            new Rare("kept_in_tables", "json", ""),
-            new Rare("tables_lack_sites", "json", ""),
-            new Rare("partial", "boolean", " NOT NULL DEFAULT false"));
+            partial boolean NOT NULL DEFAULT false, PRIMARY KEY (query, window_number)""";
 
     /** A restore makes the table, then fills it, and adds the key last. Until then, the table doesn't show its newest window. */
     private static final String HAS_KEY =
@@ -180,9 +169,10 @@ final class PostgresTable implements Destination {
     @Override
     public void write(WindowReader.Window window) throws IOException {
         try {
-            for (Rare column : rareColumnsOf(window))
-                if (!session.columnsOf(table).containsKey(column.name()))
-                    session.addColumn(table, column.name(), column.type() + column.constraint());
+            // An earlier release's table lacks this column. It is added only when needed, since that takes the owner's
+            // rights.
+            if (window.event().has("partial") && !session.columnsOf(table).containsKey("partial"))
+                session.addColumn(table, "partial", "boolean NOT NULL DEFAULT false");
             if (typed != null) typed.fit(window);
             boolean hasTypedRows = typed != null && !window.rows().isEmpty();
             if (isRecorded(window) && !hasTypedRows) return;
@@ -250,29 +240,22 @@ final class PostgresTable implements Destination {
     private boolean insert(WindowReader.Window window, String rows, @Nullable String apart)
             throws SQLException, IOException {
         JsonNode event = window.event();
-        List<Rare> rare = rareColumnsOf(window);
+        boolean partial = event.has("partial");
         var values = new ArrayList<@Nullable Object>(List.of(query, window.window(), window.window()));
         values.add(event.path("missing_sources").asInt());
         values.add(event.path("more_rows").asLong());
         values.add(Objects.toString(event.get("left_out_sites"), null));
         values.add(apart == null ? rows : "null");
-        for (Rare column : rare) values.add(event.path(column.name()).toString());
         String sql = "WITH written AS (INSERT INTO " + table
                 + " (query, window_number, window_start, missing_sources, more_rows, left_out_sites, rows"
-                + rare.stream().map(column -> ", " + column.name()).collect(Collectors.joining()) + ")"
+                + (partial ? ", partial" : "") + ")"
                 + " SELECT ?, ?, to_timestamp(?), ?, ?, ?::json, ?::json"
-                + rare.stream().map(column -> ", ?::" + column.type()).collect(Collectors.joining())
+                + (partial ? ", true" : "")
                 + " WHERE " + asLastSeen(values) + " ON CONFLICT DO NOTHING RETURNING window_start)"
                 + (apart == null ? "" : ", typed AS (" + apart + ")")
                 + " SELECT FROM written";
         if (apart != null) values.add(rows);
         return !session.run(sql, values).isEmpty();
-    }
-
-    private static List<Rare> rareColumnsOf(WindowReader.Window window) {
-        return RARE_COLUMNS.stream()
-                .filter(column -> window.event().has(column.name()))
-                .toList();
     }
 
     @Override

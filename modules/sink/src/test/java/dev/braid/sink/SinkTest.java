@@ -127,17 +127,15 @@ class SinkTest {
                         .as("after a restore that ended no connection")
                         .isInstanceOf(IOException.class);
                 assertThat(table.resume()).hasValue(next);
-                statement.execute("ALTER TABLE braid_windows DROP COLUMN kept_in_tables, DROP COLUMN partial");
+                statement.execute("ALTER TABLE braid_windows DROP COLUMN partial");
                 try (var owner = new PostgresTable(url, null, "braid_windows", "forced")) {
                     WindowReader.Window forced = window(1);
-                    ((ObjectNode) forced.event()).putArray("kept_in_tables").add("fra");
-                    ((ObjectNode) forced.event()).putArray("tables_lack_sites").add("syd");
+                    ((ObjectNode) forced.event()).putArray("left_out_sites").add("syd");
                     ((ObjectNode) forced.event()).put("partial", true);
                     owner.resume();
                     owner.write(forced);
-                    var kept = statement.executeQuery(
-                            "SELECT concat(kept_in_tables, tables_lack_sites) FROM braid_windows WHERE partial");
-                    assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"][\"syd\"]");
+                    var kept = statement.executeQuery("SELECT left_out_sites FROM braid_windows WHERE partial");
+                    assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"syd\"]");
                 }
                 statement.execute("REVOKE SELECT ON braid_windows FROM writer");
                 assertThatThrownBy(table::resume)

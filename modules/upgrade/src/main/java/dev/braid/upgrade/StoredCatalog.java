@@ -75,9 +75,14 @@ record StoredCatalog(long clusterId, long version, Map<String, byte[]> sections)
                 String id = name.substring("query/".length());
                 all.putIfAbsent("plan-of/" + id, Smile.write(id));
             }
+        var baselines = new StoredBaselines();
+        all.replaceAll((name, bytes) ->
+                name.startsWith("query/") || name.equals("handovers") ? baselines.convert(bytes) : bytes);
         all.putIfAbsent("kept-from", Smile.write(0L));
         all.putIfAbsent("arrivals-from", Smile.write(0L));
-        return StateSections.join(version, new StoredCatalog(clusterId, version, all), null);
+        ClusterState state = StateSections.join(version, new StoredCatalog(clusterId, version, all), null);
+        baselines.checkNoneRewinds(state.catalog());
+        return state;
     }
 
     @Override

@@ -31,7 +31,7 @@ final class TableNames {
                         named(use.table(), idOf(use, version)),
                         use.baseline(),
                         use.proposed(),
-                        use.reserve(),
+                        use.reserves(),
                         use.slices(),
                         use.lostShares()))
                 .toList());

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,7 @@ record WireTables(
         return use.with(
                 saved == null ? begun : baseline(saved, latest),
                 null,
-                version.leftOutSites().isEmpty() ? null : begun);
+                version.leftOutSites().isEmpty() ? List.of() : List.of(Objects.requireNonNull(begun)));
     }
 
     private static Baseline baseline(Origin origin, StageTable latest) {
@@ -118,10 +119,8 @@ record WireTables(
                 origin.inputFromWindow(),
                 latest.regional(),
                 checkpoints,
-                List.of(),
                 origin.lackingSites(),
                 false,
-                List.of(),
                 null);
     }
 

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,6 @@ public final class QuerySites {
     public @Nullable String obstacle(ClusterState state, Query version, List<String> sites, boolean forced) {
         var draft = new Draft(state);
         draft.suspendedSites.addAll(sites);
-        if (forced) draft.forcedSites.addAll(sites);
         List<String> silent = silentSites(state, version);
         var absent = new ArrayList<>(silent);
         absent.addAll(notBack(view, state, version, Query.OPEN));
@@ -318,7 +316,6 @@ public final class QuerySites {
         List<String> newcomers = newcomers(view, draft);
         List<Query> readers = draft.readersOf(newcomers);
         if (unconfirmable(state, draft, newcomers) != null
-                || returningRows(view, state, draft, newcomers) != null
                 || !readers.stream().allMatch(query -> handovers.mayPlan(state, query, newcomers))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()), view::livesOf);
         for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
@@ -356,26 +353,6 @@ public final class QuerySites {
                     + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
                     + site.name()
                     + ". If those sites are retired, switch their consoles off with `braid site add SITE --force`, or drop the query";
-        return returningRows(view, state, draft, shut);
-    }
-
-    /** Why these trios can't count: their region's part of a table would come back with the rows of a site that stays suspended. Null if they can. */
-    public static @Nullable String returningRows(
-            ClusterView view, ClusterState state, Draft draft, List<String> trios) {
-        for (Query query : draft.readersOf(trios)) {
-            if (!query.hasUnboundedHistory() || query.leftOutSites().isEmpty()) continue;
-            var counted = new TreeSet<>(query.trios());
-            counted.addAll(trios);
-            counted.retainAll(Zones.trios(draft.topology, query.plan()));
-            long window = Math.max(view.present(query.plan()), query.firstWindow());
-            if (new TableChoice(view, draft.asChanged(state), draft, query, query)
-                                    .to(query.plan(), List.copyOf(counted), window, query.inputFromWindow())
-                            instanceof TableChoice.Obstacle obstacle
-                    && !obstacle.keptSites().isEmpty())
-                return "the earlier rows of " + String.join(", ", obstacle.keptSites())
-                        + " would count again in a table of " + query.name()
-                        + ", though that is suspended; resume it too, or suspend it with --force if the table may keep them";
-        }
         return null;
     }
 

@@ -58,7 +58,6 @@ final class Replans {
             if (each.purpose() instanceof Handover.Replan replan)
                 asIf.changeVersion(replan.version().id(), version -> replanned(state, version, replan));
         ClusterState seen = asIf.asChanged(state);
-        // A renewal as such is refused while a suspended site must still count.
         var renewal = new Handover.Replan(Objects.requireNonNull(seen.newest(handover.name())), List.of());
         QueryLife.step(draft, handover.name(), QueryLife.Event.AGREE, () -> {
             Handovers.release(draft, handover);
@@ -76,13 +75,13 @@ final class Replans {
             TableUse heir = uses.get(index),
                     source = version.tables().get(replan.sources().get(index));
             if (heir.table().equals(source.table()))
-                uses.set(index, heir.with(source.baseline(), null, source.reserve()));
+                uses.set(index, heir.with(source.baseline(), null, source.reserves()));
             else if (source.baseline() instanceof Baseline baseline && !baseline.isBeginning()) {
                 List<String> sites = state.topology().sites().stream()
                         .filter(site -> heir.isFedBy(site, plan))
                         .map(Site::name)
                         .toList();
-                uses.set(index, heir.with(baseline.lacking(sites), null, null));
+                uses.set(index, heir.with(baseline.lacking(sites), null, List.of()));
             }
         }
         return version.with(plan).withTables(List.copyOf(uses));

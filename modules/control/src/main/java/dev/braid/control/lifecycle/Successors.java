@@ -12,11 +12,8 @@ import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +50,6 @@ final class Successors {
     private final List<Query> chain;
 
     private final List<Next> versions = new ArrayList<>();
-
-    /** By their models' ids, for the versions that can't leave out the sites that they should. */
-    private final Map<Long, List<String>> countedTrios = new HashMap<>();
 
     Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut) {
         this.view = view;
@@ -117,8 +111,7 @@ final class Successors {
     }
 
     private List<String> triosOf(Next next) {
-        return countedTrios.getOrDefault(
-                next.model().id(), draft.triosFor(next.model().plan(), next.silentSites()));
+        return draft.triosFor(next.model().plan(), next.silentSites());
     }
 
     /** Why some table would lose rows, or null if none would. */
@@ -132,11 +125,9 @@ final class Successors {
     void add() {
         for (Next next : versions) {
             TableChoice.Start start = next.tables().orRefuse();
-            Query version =
-                    draft.succeeding(next.follows(), versionOf(next, start)).endingAt(next.endWindow(), null);
-            if (countedTrios.get(next.model().id()) instanceof List<String> trios)
-                version = version.counting(trios, draft.topology);
-            start.add(draft, version);
+            start.add(
+                    draft,
+                    draft.succeeding(next.follows(), versionOf(next, start)).endingAt(next.endWindow(), null));
 
             List<String> lacking = draft.queries.getLast().sitesLackingInTables();
             if (!lacking.isEmpty())
@@ -240,45 +231,12 @@ final class Successors {
 
     private TableChoice.Outcome tables(
             Query version, Query follows, List<String> silentSites, long firstWindow, long inputFromWindow) {
-        var choice = new TableChoice(view, state, draft, follows, version);
-
-        Function<List<String>, TableChoice.Outcome> over =
-                trios -> choice.to(version.plan(), trios, firstWindow, Math.min(firstWindow, inputFromWindow));
-        List<String> trios = draft.triosFor(version.plan(), silentSites);
-        TableChoice.Outcome outcome = over.apply(trios);
-        if (!(outcome instanceof TableChoice.Obstacle obstacle)) return outcome;
-        // A version that counts a resumed site stands, even if it has yet to give a window.
-        Query last = chain.contains(version)
-                        && version.trios().containsAll(lastKept().trios())
-                ? version
-                : lastKept();
-        List<String> kept = last.trios().stream()
-                .filter(trio -> !trios.contains(trio))
-                .map(trio -> draft.topology.trio(trio).site())
-                .distinct()
-                .filter(obstacle.keptSites()::contains)
-                .toList();
-        if (kept.isEmpty()) return outcome;
-        // Any other change goes ahead, and the query goes on counting those sites.
-        var counted = new TreeSet<>(last.trios());
-        counted.retainAll(Zones.trios(draft.topology, version.plan()));
-        counted.removeIf(trio -> !kept.contains(draft.topology.trio(trio).site()));
-        counted.addAll(trios);
-        countedTrios.put(version.id(), List.copyOf(counted));
-        if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios())) return outcome;
-
-        return over.apply(List.copyOf(counted));
-    }
-
-    private boolean onlyLeavesSitesOut(Query last, List<String> trios) {
-        return handover.purpose() instanceof Handover.Renew
-                && handover.admits().isEmpty()
-                && last.trios().containsAll(trios)
-                && last.trios().stream()
-                        .map(trio ->
-                                draft.topology.site(draft.topology.trio(trio).site()))
-                        .noneMatch(site -> site.gainedStreams().keySet().stream()
-                                .anyMatch(stream -> Zones.misses(last, site, stream)));
+        return new TableChoice(view, state, draft, follows, version)
+                .to(
+                        version.plan(),
+                        draft.triosFor(version.plan(), silentSites),
+                        firstWindow,
+                        Math.min(firstWindow, inputFromWindow));
     }
 
     /** The oldest of the running versions up to this one that differ from it only in their sites. */

@@ -19,7 +19,6 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.Baselines;
-import dev.braid.control.table.Rewinds;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -31,11 +30,14 @@ import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Says how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
+
+    /** A reserve lies a minute or two before its site went, and must last for the retention time from then. */
+    private static final long RESERVE_AGE_WINDOWS = 300;
+
     private static final long LEAST_FREE_BYTES = 1L << 30;
 
     private final ClusterView view;
@@ -89,15 +91,13 @@ final class Maintenance {
             long held = Query.OPEN;
             if (waiting.get(feed.trio()) instanceof Set<Long> readers) {
                 held = state.catalog().safeBeforeWindow(List.of(feed.trio()));
-                // A silent trio's log doesn't grow, and while all of it is kept a table can be rebuilt without the
-                // site.
+                // A silent trio's log doesn't grow.
                 if (!isSilent(state.topology().trio(feed.trio())))
                     held = Math.max(
                             held, neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom));
             }
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
-        holdForRewinds(state, draft);
     }
 
     private static boolean beginsATable(ClusterState state, Handover handover) {
@@ -106,27 +106,6 @@ final class Maintenance {
                 && version.tables().stream()
                         .anyMatch(use -> stored.tables().stream()
                                 .noneMatch(old -> old.table().equals(use.table())));
-    }
-
-    /** A region that is away, like a query that nobody mends, holds its logs only while they have room. */
-    private void holdForRewinds(ClusterState state, Draft draft) {
-        for (Query version : draft.queries) {
-            boolean isNew = state.findQuery(version.id()) == null;
-            if (!version.hasUnboundedHistory() || !(isNew || state.catalog().keepsTables(version))) continue;
-            for (Rewinds.Need need : Rewinds.underWay(version, draft.topology, draft.inputs))
-                if (version.stoppedBecause() == null || canKeep(state, need))
-                    draft.holdInput(need.trio(), need.fromWindow());
-        }
-        for (Query version : state.catalog().queries())
-            if (version.hasUnboundedHistory() && state.catalog().keepsTables(version))
-                for (Rewinds.Need need : new Rewinds(view, state).toCome(version))
-                    if (canKeep(state, need)) draft.holdInput(need.trio(), need.fromWindow());
-    }
-
-    private boolean canKeep(ClusterState state, Rewinds.Need need) {
-        Trio trio = state.topology().trio(need.trio());
-        return need.fromWindow() >= Math.max(fitsFrom(trio), state.catalog().safeBeforeWindow(List.of(need.trio())))
-                && !isFillingUp(trio);
     }
 
     /** The oldest window for which every member's log has room. */
@@ -181,10 +160,15 @@ final class Maintenance {
         for (Query query : running) safe = Math.min(safe, Baselines.inputNeeded(query));
         if (state.topology().trios().stream().anyMatch(this::isFillingUp)) return safe;
 
-        for (Query query : running)
-            for (TableUse use : query.tables())
-                if (awaitsResume(state, query, use, keepWindows) instanceof Baseline reserve
-                        && reserve.inputFromWindow() >= fitsFrom) safe = Math.min(safe, reserve.inputFromWindow());
+        for (Query query : running) {
+            long oldest = view.present(query.plan()) - keepWindows - Math.min(keepWindows, RESERVE_AGE_WINDOWS);
+            for (TableUse use : query.isOpen() ? query.tables() : List.<TableUse>of())
+                for (Baseline reserve : use.reserves())
+                    if (reserve.fromWindow() >= oldest
+                            && reserve.inputFromWindow()
+                                    >= Math.max(fitsFrom, state.catalog().inputKeptFrom(query.plan())))
+                        safe = Math.min(safe, reserve.inputFromWindow());
+        }
 
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
@@ -194,20 +178,6 @@ final class Maintenance {
                     safe = Math.min(safe, needed);
             }
         return safe;
-    }
-
-    /**
-     * The reserve of a table that was rebuilt without some site, whose rows are then nowhere else. All its input was kept when the site was
-     * left out, so twice the retention time allows a resume within one.
-     */
-    private @Nullable Baseline awaitsResume(ClusterState state, Query query, TableUse use, long keepWindows) {
-        if (!query.isOpen()
-                || !(use.baseline() instanceof Baseline baseline)
-                || !(use.reserve() instanceof Baseline reserve)) return null;
-        boolean wasRebuilt = baseline.isBeginning() || !baseline.absentSites().isEmpty();
-        long oldest =
-                Math.max(state.catalog().inputKeptFrom(query.plan()), view.present(query.plan()) - 2 * keepWindows);
-        return wasRebuilt && reserve.inputFromWindow() >= oldest ? reserve : null;
     }
 
     /** It takes batches for as long as two members have room. */

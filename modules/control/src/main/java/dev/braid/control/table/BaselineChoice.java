@@ -5,7 +5,6 @@ import dev.braid.catalog.MissedArrivals;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
-import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -35,8 +34,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the baselines that a new version starts from, among those of all the versions that read its tables. It takes the newest that is
- * right for its sites, or else the table's beginning while that input is kept. Failing both, its windows will name the sites that are wrong.
+ * Picks the baselines that a new version starts from, among those of all the versions that read its tables. It takes the newest that lacks
+ * no site that counts, or else the table's beginning while that input is kept. Failing both, its windows will name the sites that it lacks.
  */
 final class BaselineChoice {
     /** A baseline, and the version that has it. */
@@ -44,7 +43,6 @@ final class BaselineChoice {
 
     private final ClusterState state;
     private final CheckpointHolders holders;
-    private final Rewinds rewinds;
     private final @Nullable Query follows;
     private final QueryPlan plan;
     private final List<String> trios;
@@ -54,9 +52,6 @@ final class BaselineChoice {
 
     private final Set<String> regions;
     private final List<Site> leftOut;
-
-    /** The sites that open with this very change and are left out from the start, since they were suspended while still shut. */
-    private final List<Site> newcomers;
 
     private final long keptFrom;
     private final long historyFrom;
@@ -75,19 +70,13 @@ final class BaselineChoice {
         this.plan = plan;
         this.trios = trios;
         holders = new CheckpointHolders(view, state);
-        rewinds = new Rewinds(view, state);
 
         Topology topology = state.topology();
-        List<String> opened =
-                state.catalog().inputs().stream().map(TrioInput::trio).toList();
         regions = Zones.regions(topology, trios);
         leftOut = Zones.trios(topology, plan).stream()
-                .filter(trio -> (opened.contains(trio) || draft.isOpened(trio)) && !trios.contains(trio))
+                .filter(trio -> draft.isOpened(trio) && !trios.contains(trio))
                 .map(trio -> topology.site(topology.trio(trio).site()))
                 .distinct()
-                .toList();
-        newcomers = leftOut.stream()
-                .filter(site -> site.trios().stream().noneMatch(trio -> opened.contains(trio.name())))
                 .toList();
         historyFrom = state.catalog().historyWholeFrom(Windows.of(view.millis()), plan);
         keptFrom = keptFrom(view, state, plan, trios);
@@ -168,8 +157,6 @@ final class BaselineChoice {
             if (use.baseline() == null) continue;
             inputFrom =
                     Math.min(inputFrom, Math.max(needed, baselineOf(use, chosen).inputFromWindow()));
-            for (Baseline.Rewind rewind : baselineOf(use, chosen).rewinds())
-                inputFrom = Math.min(inputFrom, rewind.inputFromWindow());
             // With the same input as the owner's, it can do without the checkpoints for as long as the owner could.
             if (chosen.get(use) instanceof Offer(Baseline baseline, Query owner)
                     && baseline.replayable()
@@ -181,7 +168,7 @@ final class BaselineChoice {
             started.add(
                     use.baseline() == null
                             ? use
-                            : use.with(taken(use, chosen.get(use), inputFrom), null, reserve(use, chosen)));
+                            : use.with(taken(use, chosen.get(use), inputFrom), null, reserves(use, chosen)));
         return new TableChoice.Start(plan, inputFrom, Math.max(inputFrom, needed), List.copyOf(started));
     }
 
@@ -193,7 +180,7 @@ final class BaselineChoice {
             if (use.baseline() == null) return window;
             Baseline oldest = offers(use)
                     .map(Offer::baseline)
-                    .filter(baseline -> isExact(use, baseline))
+                    .filter(this::isExact)
                     .min(Comparator.comparingLong(Baseline::rightFromWindow))
                     .orElse(use.baseline());
             most[0] = Math.max(most[0], oldest.rightFromWindow() - window);
@@ -217,20 +204,19 @@ final class BaselineChoice {
     private @Nullable Offer choose(TableUse use, long rightFrom) {
         Offer best = offers(use)
                 .filter(offer -> offer.baseline().rightFromWindow() <= rightFrom)
-                .min(Comparator.comparingLong((Offer offer) -> keptSites(use, offer.baseline()))
-                        .thenComparingLong(offer -> lackedSites(offer.baseline()))
+                .min(Comparator.comparingLong((Offer offer) -> offer.baseline().lackedBesides(leftOutNames()))
                         .thenComparing(offer -> !hasSameLatests(use, offer))
                         .thenComparing(offer -> !waitsAlike(offer))
-                        .thenComparingInt(offer -> offer.baseline().rewinds().size())
+                        .thenComparing(offer -> !hasLeftOutAlike(use, offer))
                         .thenComparingLong(offer -> -offer.baseline().fromWindow()))
                 .orElse(null);
         if (best == null || !isKept(Objects.requireNonNull(use.baseline()))) return best;
-        return isExact(use, best.baseline())
-                        && hasSameLatests(use, best)
-                        && waitsAlike(best)
-                        && best.baseline().rewinds().isEmpty()
-                ? best
-                : null;
+        return isExact(best.baseline()) && hasSameLatests(use, best) && waitsAlike(best) ? best : null;
+    }
+
+    /** Readers that do without the same sites must stop counting them at the same window, so the later one follows the first. */
+    private boolean hasLeftOutAlike(TableUse use, Offer offer) {
+        return offer.owner().leftOutSites().containsAll(leftOutOf(use));
     }
 
     /** Whether the tables that the owner's rows were made from are the new version's too. */
@@ -266,11 +252,7 @@ final class BaselineChoice {
         if (sooner <= 0 || !new LatePaths(plan).carries(use.stage(), use.operator())) return new Offer(plain, owner);
         Baseline replayed = plain.replayingMore(sooner, use.table());
         var missed = new MissedArrivals(firstInput, lackedFrom, gotFrom);
-        return new Offer(
-                canBeRead(replayed) || !baseline.rewinds().isEmpty() || wouldSpill(missed, use)
-                        ? replayed
-                        : baseline.missing(missed),
-                owner);
+        return new Offer(canBeRead(replayed) || wouldSpill(missed, use) ? replayed : baseline.missing(missed), owner);
     }
 
     /** Whether the same frames would bring another of its tables rows that arrived before that one began. */
@@ -291,8 +273,6 @@ final class BaselineChoice {
                 .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
                 .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
                 .filter(offer -> offer.baseline().regional() || !regional)
-                .filter(offer -> rewinds.canBeFollowed(plan, use, offer.baseline()))
-                .map(offer -> new Offer(rewinds.complete(offer.baseline(), plan, use, trios), offer.owner()))
                 .filter(offer ->
                         offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
     }
@@ -301,30 +281,7 @@ final class BaselineChoice {
         return Stream.ofNullable(version)
                 .flatMap(owner -> owner.tables().stream())
                 .filter(use -> use.table().equals(table))
-                .flatMap(use -> Stream.of(use.baseline(), use.reserve()))
-                .filter(Objects::nonNull)
-                .map(this::withoutNewcomers);
-    }
-
-    /** No baseline so far has rows of a site that has never taken any. */
-    private Baseline withoutNewcomers(Baseline baseline) {
-        if (newcomers.isEmpty() || baseline.isBeginning()) return baseline;
-        return new Baseline(
-                baseline.fromWindow(),
-                baseline.rightFromWindow(),
-                baseline.inputFromWindow(),
-                baseline.regional(),
-                baseline.checkpoints(),
-                Stream.concat(
-                                baseline.absentSites().stream(),
-                                newcomers.stream().map(Site::name))
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                baseline.lackingSites(),
-                baseline.replayable(),
-                baseline.rewinds(),
-                baseline.missed());
+                .flatMap(TableUse::starts);
     }
 
     private boolean isKept(Baseline baseline) {
@@ -336,27 +293,20 @@ final class BaselineChoice {
         return isKept(baseline) || baseline.inputFromWindow() >= historyFrom;
     }
 
-    private boolean isExact(TableUse use, Baseline baseline) {
-        return keptSites(use, baseline) == 0 && lackedSites(baseline) == 0;
+    private boolean isExact(Baseline baseline) {
+        return baseline.lackedBesides(leftOutNames()) == 0;
     }
 
-    /** How many sites that are left out it may have rows of. */
-    private long keptSites(TableUse use, Baseline baseline) {
-        TableUse tried = use.with(baseline, null, null);
+    private List<String> leftOutNames() {
+        return leftOut.stream().map(Site::name).toList();
+    }
+
+    /** Those that would feed a table. */
+    private List<String> leftOutOf(TableUse use) {
         return leftOut.stream()
-                .filter(site -> tried.mayHaveRowsOf(site, plan, regions))
-                .count();
-    }
-
-    /** How many sites that count it lacks rows of. */
-    private long lackedSites(Baseline baseline) {
-        return baseline.lackingSites().stream()
-                .filter(site -> !isLeftOut(site) && state.topology().findSite(site) != null)
-                .count();
-    }
-
-    private boolean isLeftOut(String name) {
-        return leftOut.stream().anyMatch(site -> site.name().equals(name));
+                .filter(site -> use.isFedBy(site, plan))
+                .map(Site::name)
+                .toList();
     }
 
     /** The new version's own copy of what was chosen. */
@@ -365,7 +315,7 @@ final class BaselineChoice {
         if (offer == null) return beginning.with(parked(use, beginning));
 
         Baseline source = offer.baseline();
-        boolean sameRows = isExact(use, source)
+        boolean sameRows = isExact(source)
                 && waitsAlike(offer)
                 && isBuiltAlike(use, offer, _ -> true)
                 && offer.owner().inputFromWindow() == inputFrom
@@ -377,23 +327,9 @@ final class BaselineChoice {
                 beginning.regional(),
                 Stream.concat(source.checkpointsFor(regions).stream(), parked(use, source).stream())
                         .toList(),
-                absentSites(use, source),
                 source.lackingSites(),
                 source.replayable() && sameRows,
-                source.rewinds(),
                 source.missed());
-    }
-
-    private List<String> absentSites(TableUse use, Baseline source) {
-        TableUse tried = use.with(source, null, null);
-        boolean regional = Objects.requireNonNull(use.baseline()).regional();
-        return leftOut.stream()
-                .filter(site -> regional
-                        ? source.absentSites().contains(site.name())
-                        : !tried.mayHaveRowsOf(site, plan, regions))
-                .map(Site::name)
-                .sorted()
-                .toList();
     }
 
     /** The last checkpoints of the regions that it leaves out whole, in case those are back only after the input since has expired. */
@@ -408,21 +344,23 @@ final class BaselineChoice {
                     .toList();
             parked.addAll(more);
             more.forEach(checkpoint -> covered.add(checkpoint.zone()));
-            // A rewind fits only the checkpoints that it was made for.
-            source.rewinds().forEach(rewind -> covered.add(rewind.region()));
         }
         return List.copyOf(parked);
     }
 
-    /** Of the baselines that it could have had, the newest of those that lack the fewest sites. */
-    private @Nullable Baseline reserve(TableUse use, Map<TableUse, Offer> chosen) {
-        if (leftOut.stream().noneMatch(site -> use.isFedBy(site, plan))) return null;
-        return Stream.concat(Stream.of(baselineOf(use, chosen)), baselinesOf(follows, use.table()))
+    /** One for each site that is left out, so that its return replays no more than its own absence. */
+    private List<Baseline> reserves(TableUse use, Map<TableUse, Offer> chosen) {
+        List<Baseline> known = Stream.concat(
+                        Stream.of(baselineOf(use, chosen)),
+                        baselinesOf(follows, use.table())
+                                .map(baseline -> offer(use, baseline, Objects.requireNonNull(follows))
+                                        .baseline()))
                 .filter(this::isKept)
-                .min(Comparator.comparingInt(
-                                (Baseline baseline) -> baseline.lackingSites().size())
-                        .thenComparingLong(baseline -> -baseline.fromWindow()))
+                .toList();
+        return leftOutOf(use).stream()
+                .flatMap(site -> known.stream().min(Baseline.forReturnOf(site, leftOutNames())).stream())
                 .map(baseline -> baseline.replayable(false))
-                .orElse(null);
+                .distinct()
+                .toList();
     }
 }

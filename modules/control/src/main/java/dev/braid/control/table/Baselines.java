@@ -83,7 +83,7 @@ public final class Baselines {
     /** The proposals of a version's tables are made and accepted together, since one table may feed another. */
     private List<TableUse> advanced(Query version) {
         List<TableUse> uses = version.tables().stream()
-                .map(use -> withoutStaleReserve(version, use))
+                .map(use -> withoutStaleReserves(version, use))
                 .toList();
         List<Checkpoint> proposed = uses.stream()
                 .filter(use -> use.proposed() != null)
@@ -95,15 +95,18 @@ public final class Baselines {
         if (!hasProposal || !proposed.stream().allMatch(holders::canBeFetched)) return withProposals(version, uses);
         if (!proposed.stream().allMatch(holders::isSafe)) return uses;
         return uses.stream()
-                .map(use -> use.proposed() == null ? use : use.with(use.proposed(), null, use.reserve()))
+                .map(use -> use.proposed() == null ? use : use.with(use.proposed(), null, use.reserves()))
                 .toList();
     }
 
-    private TableUse withoutStaleReserve(Query version, TableUse use) {
-        return use.reserve() != null
-                        && use.reserve().inputFromWindow() < state.catalog().inputKeptFrom(version.plan())
-                ? use.with(use.baseline(), use.proposed(), null)
-                : use;
+    private TableUse withoutStaleReserves(Query version, TableUse use) {
+        long kept = state.catalog().inputKeptFrom(version.plan());
+        return use.with(
+                use.baseline(),
+                use.proposed(),
+                use.reserves().stream()
+                        .filter(reserve -> reserve.inputFromWindow() >= kept)
+                        .toList());
     }
 
     private List<TableUse> withProposals(Query version, List<TableUse> uses) {
@@ -119,9 +122,7 @@ public final class Baselines {
                 : new ReplayStart(version.plan()).ofInput(safe, (stage, operator, window) -> {
                     TableUse use = version.tableAt(stage, operator);
                     if (!(use.baseline() instanceof Baseline baseline)) return window;
-                    List<Checkpoint> found = use.table().isOfPanes()
-                            ? ofOneWindow(version, use, window)
-                            : checkpointsOf(version, use, window);
+                    List<Checkpoint> found = ofOneWindow(version, use, window);
                     if (found == null || firstWindow(found, window) <= baseline.fromWindow())
                         return baseline.fromWindow();
                     // With no site to feed it, only its input need move on.
@@ -137,7 +138,7 @@ public final class Baselines {
                     return use.with(
                             use.baseline(),
                             found == null ? null : next(version, use, found.checkpoints(), found.fromWindow(), needed),
-                            use.reserve());
+                            use.reserves());
                 })
                 .toList();
     }
@@ -154,24 +155,17 @@ public final class Baselines {
                 .filter(name ->
                         state.topology().findSite(name) instanceof Site site && use.isFedBy(site, version.plan()))
                 .toList();
-
-        List<String> notParked = leftOut.stream()
-                .filter(site -> !parkedZones(version, use)
-                        .contains(state.topology().site(site).region()))
-                .toList();
         return new Baseline(
                 from,
-                found.stream().mapToLong(Checkpoint::window).max().orElse(from),
+                from,
                 Math.max(version.inputFromWindow(), inputFrom),
                 last.regional(),
                 Stream.concat(found.stream(), parked).toList(),
-                last.isBeginning() ? notParked : last.absentSites(),
                 Stream.concat(last.lackingSites().stream(), leftOut.stream())
                         .distinct()
                         .sorted()
                         .toList(),
                 last.replayable(),
-                List.of(),
                 last.missed());
     }
 
@@ -211,7 +205,7 @@ public final class Baselines {
                                         parkedZones(later, use), Zones.regions(state.topology(), ended.trios()))));
     }
 
-    /** A sum can't take a change twice. */
+    /** A sum can't take a change twice, and nor can a LATEST if it has other sites by then. */
     private @Nullable List<Checkpoint> ofOneWindow(Query version, TableUse use, long newest) {
         List<Checkpoint> found = checkpointsOf(version, use, newest);
         if (found == null) return null;
@@ -271,14 +265,15 @@ public final class Baselines {
 
     private List<TableUse> secured(List<TableUse> uses) {
         return uses.stream()
-                .map(use -> use.with(secured(use.baseline()), secured(use.proposed()), secured(use.reserve())))
+                .map(use -> use.with(
+                        use.baseline() == null ? null : secured(use.baseline()),
+                        use.proposed() == null ? null : secured(use.proposed()),
+                        use.reserves().stream().map(this::secured).toList()))
                 .toList();
     }
 
-    private @Nullable Baseline secured(@Nullable Baseline baseline) {
-        return baseline == null
-                ? null
-                : baseline.with(
-                        baseline.checkpoints().stream().map(holders::withSpare).toList());
+    private Baseline secured(Baseline baseline) {
+        return baseline.with(
+                baseline.checkpoints().stream().map(holders::withSpare).toList());
     }
 }

@@ -4,7 +4,6 @@ import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
-import dev.braid.catalog.Zones;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.PlanIdentity;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,25 +51,14 @@ public final class TableChoice {
             implements Outcome {
         /** Adds a version that has this plan and input. */
         public void add(Draft draft, Query version) {
-            Query added = version.withTables(
-                    tables.stream().map(use -> use.withSharesOf(draft.inputs)).toList());
-            draft.queries.add(added);
+            draft.queries.add(version.withTables(
+                    tables.stream().map(use -> use.withSharesOf(draft.inputs)).toList()));
             draft.keepInput(plan, replayFromWindow);
-            for (Rewinds.Need need : Rewinds.underWay(added, draft.topology, draft.inputs))
-                draft.holdInput(need.trio(), need.fromWindow());
         }
     }
 
-    /**
-     * Beginning there would give a table other rows than it should have.
-     *
-     * @param keptSites those that it would leave out and yet have rows of, if that is the reason
-     */
-    public record Obstacle(String reason, List<String> keptSites) implements Outcome {
-        Obstacle(String reason) {
-            this(reason, List.of());
-        }
-    }
+    /** Beginning there would give a table other rows than it should have. */
+    public record Obstacle(String reason) implements Outcome {}
 
     private record Wish(QueryPlan plan, List<String> trios, long firstWindow) {}
 
@@ -128,7 +115,7 @@ public final class TableChoice {
             return new Obstacle("the query needs its input from window " + chosen.replayFromWindow()
                     + " on, and the results that it reads begin at " + results
                     + "; try again later, or drop it and create it anew");
-        if (outcome instanceof Start chosen && obstacleIn(chosen, trios, firstWindow) instanceof Obstacle obstacle)
+        if (outcome instanceof Start chosen && obstacleIn(chosen, firstWindow) instanceof Obstacle obstacle)
             return obstacle;
         long now = Windows.of(view.millis());
         if (!(outcome instanceof Start start)
@@ -139,7 +126,7 @@ public final class TableChoice {
                 start.plan(), start.inputFromWindow(), Math.max(start.replayFromWindow(), inLogs), start.tables());
     }
 
-    private @Nullable Obstacle obstacleIn(Start start, List<String> trios, long firstWindow) {
+    private @Nullable Obstacle obstacleIn(Start start, long firstWindow) {
         boolean goesOn = follows != null
                 && follows.stoppedBecause() == null
                 && tablesOf(start.tables()).equals(tablesOf(follows.tables()));
@@ -147,23 +134,7 @@ public final class TableChoice {
             return new Obstacle(
                     reason
                             + "; if that table has only just begun, try again in a few minutes, and otherwise drop one of the two queries");
-        Set<String> regions = Zones.regions(draft.topology, trios);
-        List<String> known = follows == null ? List.of() : follows.sitesKeptInTables(draft.topology);
-        List<String> sites = Zones.trios(draft.topology, start.plan()).stream()
-                .filter(trio -> draft.isOpened(trio) && !trios.contains(trio))
-                .map(trio -> draft.topology.trio(trio).site())
-                .distinct()
-                .filter(site -> !draft.forcedSites.contains(site) && !known.contains(site))
-                .filter(site -> start.tables().stream()
-                        .anyMatch(use -> use.mayHaveRowsOf(draft.topology.site(site), start.plan(), regions)))
-                .toList();
-        return sites.isEmpty()
-                ? null
-                : new Obstacle(
-                        "a LATEST table" + (follows == null ? "" : " of " + follows.name()) + " has rows of "
-                                + String.join(", ", sites)
-                                + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them",
-                        sites);
+        return null;
     }
 
     private static List<Table> tablesOf(List<TableUse> uses) {

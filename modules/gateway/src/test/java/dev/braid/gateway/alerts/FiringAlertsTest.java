@@ -269,8 +269,6 @@ class FiringAlertsTest {
                                 List.of(),
                                 "[]".getBytes(StandardCharsets.UTF_8),
                                 7,
-                                List.of(),
-                                List.of(),
                                 false,
                                 0,
                                 null,
@@ -346,17 +344,7 @@ class FiringAlertsTest {
         var layout = new TenantLayout(
                 new WireWriter().text(tenant).varint(0).bytes(run).toBytes());
         return new ResultWindow(
-                FIRST,
-                0,
-                List.of(),
-                rows.getBytes(StandardCharsets.UTF_8),
-                0,
-                List.of(),
-                List.of(),
-                false,
-                0,
-                layout,
-                Schema.of());
+                FIRST, 0, List.of(), rows.getBytes(StandardCharsets.UTF_8), 0, false, 0, layout, Schema.of());
     }
 
     private long firing() {

@@ -6,6 +6,7 @@ import dev.braid.catalog.MissedArrivals;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.LateRows;
@@ -25,12 +26,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Holds every delivered window against one fault-free, unreplicated run over the batches that have receipts. */
@@ -150,6 +152,9 @@ public final class ResultCheck {
                     use.table().firstWindow(),
                     awaited(query, use.table().firstWindow()),
                     window -> inputs(query, window));
+        Set<String> lacking = lackedBy(query);
+        var named = new TreeSet<>(lacking);
+        named.addAll(query.leftOutSites());
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
             byte[] expected = JsonRows.array(reference.next(inputs(query, got.window())));
@@ -159,24 +164,44 @@ public final class ResultCheck {
                         "wrong-window",
                         what + " should be " + new String(expected, StandardCharsets.UTF_8) + " but was "
                                 + new String(got.rowsJson(), StandardCharsets.UTF_8));
-            if (got.partial()
-                    != (reference.isPartial(got.window())
-                            || !got.tablesLackSites().isEmpty()))
+            if (got.partial() != (reference.isPartial(got.window()) || !lacking.isEmpty()))
                 throw new Violation("wrong-partial", what + (got.partial() ? " is whole" : " lacks some of its past"));
             if (got.latenessWindows() != query.plan().latenessWindows())
                 throw new Violation("wrong-lateness", what + " claims a lateness of " + got.latenessWindows());
-            if (!got.leftOutSites().equals(query.leftOutSites()))
-                throw new Violation(
-                        "wrong-sites",
-                        what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
+            if (!got.leftOutSites().equals(List.copyOf(named)))
+                throw new Violation("wrong-sites", what + " lacks " + named + " but named " + got.leftOutSites());
         }
         missingSources.check(query, delivered.values());
     }
 
-    private List<String> keptInTables(Query query) {
-        return deliveries.of(query.name()).get(query.firstWindow()) instanceof ResultWindow first
-                ? first.keptInTables()
-                : List.of();
+    /** The sites that count, though the windows must own up to lacking some of their rows. The baselines' own word is not taken for that. */
+    private Set<String> lackedBy(Query query) {
+        var lacking = new TreeSet<>(query.sitesLackingInTables(catalog.topology()));
+        for (TableUse use : cluster.asCreated(query.id()).tables())
+            for (String site : leftOutByWriters(use))
+                if (!query.leftOutSites().contains(site) && !lacking.contains(site))
+                    throw new Violation("unnamed-gap", query.name() + " goes on from checkpoints without " + site);
+        return lacking;
+    }
+
+    /** The feeding sites that some version did without, of those whose checkpoints a table has come through. */
+    private Set<String> leftOutByWriters(TableUse use) {
+        var sites = new TreeSet<String>();
+        if (!(use.baseline() instanceof Baseline baseline) || baseline.isBeginning()) return sites;
+        for (long id : baseline.checkpoints().stream()
+                .filter(checkpoint -> checkpoint.window() >= baseline.fromWindow())
+                .map(checkpoint -> checkpoint.partition().query())
+                .distinct()
+                .toList()) {
+            Query writer = cluster.asCreated(id);
+            for (TableUse its : writer.tables()) {
+                if (!its.table().equals(use.table())) continue;
+                for (String site : writer.leftOutSites())
+                    if (its.isFedBy(catalog.topology().site(site), writer.plan())) sites.add(site);
+                sites.addAll(leftOutByWriters(its));
+            }
+        }
+        return sites;
     }
 
     private List<ReferenceRun.Input> inputs(Query query, long window) {
@@ -186,32 +211,23 @@ public final class ResultCheck {
                 .toList();
     }
 
-    /** A baseline has the earlier rows of those sites that its writer counted, if the windows say so. */
+    /** A baseline has the earlier rows of those sites that its writer counted. A region that is left out whole takes its keys with it. */
     private Stream<ReferenceRun.Input> inputs(Query query, long window, String region) {
         for (TableUse use : cluster.asCreated(query.id()).tables())
             if (use.baseline() instanceof Baseline baseline
                     && !baseline.isBeginning()
                     && !baseline.checkpoints().isEmpty()
-                    && window
-                            < checkpointedBefore(baseline, region)
-                                    - (use.table().isOfPanes() ? 0 : 1)) {
-                var absent = new HashSet<>(query.leftOutSites());
-                keptInTables(query).forEach(absent::remove);
+                    && (!baseline.regional()
+                            || Zones.regions(catalog.topology(), query.trios()).contains(region))
+                    && window < baseline.fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
                 List<Baseline.Checkpoint> own = baseline.checkpointsFor(List.of(region));
-                Query writer = cluster.asCreated((own.isEmpty() ? baseline.checkpoints() : own)
-                        .getFirst()
-                        .partition()
-                        .query());
-                return inputs(writer, window, region).filter(input -> !absent.contains(input.site()));
+                Baseline.Checkpoint written = (own.isEmpty() ? baseline.checkpoints() : own).getFirst();
+                // Those of a region that was left out are older than the rest.
+                return window < written.window() - (use.table().isOfPanes() ? 0 : 1)
+                        ? inputs(cluster.asCreated(written.partition().query()), window, region)
+                        : Stream.empty();
             }
         return ownInputs(query, window).stream().filter(input -> input.region().equals(region));
-    }
-
-    /** A region that was left out whole has older checkpoints than the rest, with or without a rewind. */
-    private static long checkpointedBefore(Baseline baseline, String region) {
-        return baseline.checkpointsFor(List.of(region)).stream()
-                .mapToLong(Baseline.Checkpoint::window)
-                .reduce(baseline.in(region).fromWindow(), Math::min);
     }
 
     private List<ReferenceRun.Input> ownInputs(Query query, long window) {
