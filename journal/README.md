@@ -41,7 +41,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [round-cost](round-cost.md) | A tick's length from what rounds and hedges cost; code that the JVM threw away; the heap's first touch |
 | [calm-path](calm-path.md) | Two small savings that are not shipped, and how to measure such; huge pages gain next to nothing |
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
-| [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
+| [wakings](wakings.md), [console-packets](console-packets.md) | What wakes a node, the fewest packets that it needs, and what consoles add |
 | [busy-site](busy-site.md) | Where a restarted core goes, and why a busy site is given longer and refuses later |
 | [copied-logs](copied-logs.md) | Telling a moved log from a backup |
 | [open-in-ingest](open-in-ingest.md) | The losses, late rows and waits that ingest can't tell from sound runs |
@@ -104,7 +104,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [transport-and-coding](transport-and-coding.md) | The transport, and its erasure code |
 | [detours](detours.md) | Noticing a cut, and choosing relays |
 | [deadlines](deadlines.md) | Which missed deadlines were wrong decisions, and why the others remain |
-| [fetches](fetches.md), [starting-over](starting-over.md), [catch-up-trains](catch-up-trains.md), [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
+| [stalls-and-queues](stalls-and-queues.md), [fetches](fetches.md), [starting-over](starting-over.md), [catch-up-trains](catch-up-trains.md), [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
 | [small-frames](small-frames.md) | Where a window's time goes |
 | [single-faults](single-faults.md) | Delay through one fault |
 | [real-networks](real-networks.md) | Bad networks, on real processes |

@@ -44,6 +44,7 @@ final class Globe {
     final VirtualNetwork network;
     final Topology topology;
     final Map<String, Long> counters = new TreeMap<>();
+    private final Map<String, List<DoubleSupplier>> gauges = new HashMap<>();
     private final long relayBytesPerSecond;
     private final Map<String, Overlay> overlays = new HashMap<>();
     private final Map<String, List<Consumer<Overlay>>> programs = new HashMap<>();
@@ -194,6 +195,23 @@ final class Globe {
                 .sum();
     }
 
+    /** The sum over all nodes, and all their starts. */
+    double gauge(String name) {
+        return gauges.get(name).stream()
+                .mapToDouble(DoubleSupplier::getAsDouble)
+                .sum();
+    }
+
+    /** The most times that any flow has changed its route. */
+    long mostRouteChanges() {
+        return world.machines().stream()
+                .filter(Machine::isUp)
+                .flatMap(machine -> overlay(machine.name()).flows().stream())
+                .mapToLong(Routes.Flow::changes)
+                .max()
+                .orElseThrow();
+    }
+
     static List<NodeId> ids(String... names) {
         return Stream.of(names).map(NodeId::new).toList();
     }
@@ -212,7 +230,9 @@ final class Globe {
         }
 
         @Override
-        public void gauge(String name, String help, DoubleSupplier value, String... labels) {}
+        public void gauge(String name, String help, DoubleSupplier value, String... labels) {
+            gauges.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
+        }
 
         @Override
         public Timing timing(String name, String help, String... labels) {

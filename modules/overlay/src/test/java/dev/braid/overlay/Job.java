@@ -1,6 +1,5 @@
 package dev.braid.overlay;
 
-import dev.braid.world.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,12 +90,7 @@ final class Job {
     }
 
     long mostRouteChanges() {
-        return globe.world.machines().stream()
-                .filter(Machine::isUp)
-                .flatMap(machine -> globe.overlay(machine.name()).flows().stream())
-                .mapToLong(Routes.Flow::changes)
-                .max()
-                .orElseThrow();
+        return globe.mostRouteChanges();
     }
 
     /** Prints the figures, for whoever compares designs. */

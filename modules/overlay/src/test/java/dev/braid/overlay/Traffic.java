@@ -78,6 +78,11 @@ final class Traffic {
         var reader = new Reader(key, receiver, from);
         readers.add(reader);
         reader.firstSender = senders[0];
+        reader.senders = senders;
+        for (String sender : senders)
+            reader.distanceMillis = Math.max(
+                    reader.distanceMillis,
+                    globe.network.path(globe.machine(sender), globe.machine(receiver)).delayNanos / 1_000_000);
         globe.install(receiver, overlay -> {
             reader.subscription = overlay.subscribe(key, reader.next, Globe.ids(senders), reader);
             reader.subscription.allowBefore(Math.min(reader.end, reader.next + reader.ahead));
@@ -190,6 +195,8 @@ final class Traffic {
         int ahead = 5;
         long end = Long.MAX_VALUE;
         String firstSender;
+        String[] senders;
+        long distanceMillis;
 
         Reader(StreamKey key, String node, long from) {
             this.key = key;

@@ -13,6 +13,11 @@ public final class CappedLink {
         queueNanos = queue.toNanos();
     }
 
+    /** It carries nothing for so long, and queues what comes. */
+    public void stall(long nowNanos, long nanos) {
+        freeAtNanos = Math.max(freeAtNanos, nowNanos) + nanos;
+    }
+
     /** How long a packet takes to get through, or -1 if the queue is full. */
     long admit(long nowNanos, int bytes) {
         if (freeAtNanos - nowNanos > queueNanos) return -1;

@@ -18,6 +18,8 @@ public final class Bottleneck {
     private static final long OVERLOAD_MEMORY_NANOS = 6 * Nanos.SECOND;
     private static final long LIMIT_MEMORY_NANOS = 60 * Nanos.SECOND;
 
+    static final long OVERFLOW_MEMORY_NANOS = 30 * Nanos.SECOND;
+
     public final Congestion congestion;
     final List<Pacer.Flow> flows = new ArrayList<>(2);
 
@@ -30,6 +32,7 @@ public final class Bottleneck {
     private final PacedLine catchUpLine;
 
     private final Metrics.Timing backlogs;
+    private final RecentQueues queues;
     private long backlogAt;
     private double loss;
     private long answeredAt;
@@ -56,6 +59,7 @@ public final class Bottleneck {
         fetchLine = new PacedLine(reach == Nearness.SITE ? null : fetch, relays, now);
         catchUpLine = new PacedLine(reach == Nearness.SITE ? null : catchUp, relays, now);
 
+        queues = new RecentQueues(now);
         usedAt = now;
         answeredAt = queuedAt = fullAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;
     }
@@ -92,6 +96,7 @@ public final class Bottleneck {
         if (wasIdle) backlogAt = now;
         else if (liveLine.isEmpty()) backlogs.record(now - backlogAt);
         live.makeWayForCatchUp(catchUp.backlogged(now));
+        live.leaveRoomForFetch(fetchWaits && narrow(now));
         live.expectLimit(now - limitedAt < LIMIT_MEMORY_NANOS);
         if (liveLine.isEmpty())
             return fetchLine.isEmpty() ? catchUpLine.send(liveLine.freeAt(), now) : fetchLine.send(now, now);
@@ -107,6 +112,11 @@ public final class Bottleneck {
         boolean relapse = now - overloadedAt < 10 * OVERLOAD_MEMORY_NANOS;
         long limit = overloaded(now) ? BurstRate.FULL_NANOS / 3 : relapse ? BurstRate.FULL_NANOS : OVERLOAD_NANOS;
         if (live.spreadNanos() >= limit && queuedLately(now)) overloadedAt = now;
+    }
+
+    /** Another sender has fallen silent, and this node sends its share. */
+    public void tookOver() {
+        live.tookOver();
     }
 
     /** Whether it has lately needed more than a second for a second's traffic. */
@@ -156,9 +166,22 @@ public final class Bottleneck {
         return now - overflowAt;
     }
 
-    void answered(boolean queued, long now) {
+    /**
+     * A machine or a tunnel that stalls looks just like a queue, but loses nothing and seldom comes twice running. So on a link that has
+     * had room, no more of a delay counts than the burst before met too. See journal/stalls-and-queues.md.
+     */
+    long believedQueueNanos(long nanos, long now) {
+        boolean hadRoom = !narrow(now)
+                && live.spreadNanos() < Pacer.DIRECT_SPREAD_NANOS
+                && now - overflowAt > OVERFLOW_MEMORY_NANOS;
+        // Fetches and catch-up look for the limit, so beside them a queue is no surprise.
+        return hadRoom && fetchLine.isEmpty() && catchUpLine.isEmpty() ? Math.min(nanos, queues.ofLastBurst()) : nanos;
+    }
+
+    void answered(long queueNanos, long now) {
         answeredAt = usedAt = now;
-        if (queued) queuedAt = now;
+        queues.add(queueNanos, now);
+        if (queueNanos > CongestionDetector.QUEUE_IN_SIGHT_NANOS) queuedAt = now;
         if (!hasRoom(now)) limitedAt = fullAt = now;
         else if (live.showsRoom(now)) limitedAt = now - Nanos.AGES;
     }

@@ -34,7 +34,10 @@ final class BurstRate implements RateController {
     private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
     private static final long DEMAND_STEP_BYTES = 16_000;
     /** Over an ocean, this about doubles a rate in each round trip. */
-    private static final int SLOW_START_GAIN = 6;
+    private static final int SLOW_START_GAIN = 5;
+
+    /** Enough if one of three senders has gone. By the bytes taken over, the others overran the link. */
+    private static final double TAKE_OVER_GAIN = 1.5;
 
     private static final double LEAST_BYTES_PER_SECOND = 2_000;
 
@@ -78,6 +81,8 @@ final class BurstRate implements RateController {
     private boolean limited;
 
     private boolean besideCatchUp;
+    private boolean besideFetch;
+    private boolean tookOver;
     private boolean limitExpected;
     /** Whether the spread comes from that expectation alone, and no burst has met a queue since. */
     private boolean limitIsHearsay;
@@ -99,6 +104,16 @@ final class BurstRate implements RateController {
     /** Catch-up needs all the time that it can get, so beside it bulk hardly waits for the small frames. */
     void makeWayForCatchUp(boolean backlogged) {
         besideCatchUp = backlogged;
+    }
+
+    /** Bursts that probe for the queue would make a fetch back off each second. They can take its turns instead. */
+    void leaveRoomForFetch(boolean waiting) {
+        besideFetch = waiting;
+    }
+
+    /** A silent sender leaves its part of the link unused, so the rest of this burst may go faster. */
+    void tookOver() {
+        tookOver = true;
     }
 
     /** Whether the link was full lately, so that a first burst had better take the whole second. */
@@ -181,6 +196,7 @@ final class BurstRate implements RateController {
 
         if (lastDemandBytes >= WIDE_BURST_BYTES && spreadNanos <= FULL_NANOS) wideAt = burstAt;
         retryFormerSpread(now);
+        if (besideFetch) spreadNanos = Math.max(spreadNanos, FULL_NANOS / 2);
         limited = spreadNanos > FULL_NANOS * 3 / 4
                 || (sawQueue && spreadNanos > FULL_NANOS / 4 && congestion.lately(now));
         long demanded = demandBytes();
@@ -195,6 +211,7 @@ final class BurstRate implements RateController {
         sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
 
         neededNanos = tailNanos = peakNanos = lossNanos = -1;
+        tookOver = false;
         deliveredBytes = droppedBytes = unqueuedBytes = peakQueueNanos = 0;
         burstAt = now;
     }
@@ -237,7 +254,7 @@ final class BurstRate implements RateController {
     @Override
     public double sent(SentPacket packet) {
         sentAt = packet.sentAt;
-        return bytesPerSecond();
+        return bytesPerSecond() * (tookOver ? TAKE_OVER_GAIN : 1);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.Queue;
 
 /** Reads one path's acknowledgements for its bottleneck: it tells a queue from a busy peer, and overflow from random loss. */
 public final class CongestionDetector {
-    private static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
+    static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
 
     private static final long STALLING_NANOS = 100 * Nanos.MILLI;
     private static final long MAX_ALLOWANCE_NANOS = 300 * Nanos.MILLI;
@@ -20,6 +20,7 @@ public final class CongestionDetector {
     private final Bottleneck bottleneck;
     private final NodeConditions node;
     private final LossEstimator loss = new LossEstimator();
+    private long doubtedNanos;
 
     public CongestionDetector(Nearness reach, DelayEstimator delays, Bottleneck bottleneck, NodeConditions node) {
         this.reach = reach;
@@ -30,15 +31,29 @@ public final class CongestionDetector {
 
     /** An acknowledgement has come, and the delays know it. */
     public void answered(long now) {
-        bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos() > QUEUE_IN_SIGHT_NANOS, now);
+        bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos(), now);
         bottleneck.fetch.sawReversal(delays.reversalNanos(), now);
         if (reach != Nearness.WORLD) return;
         long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
         long queue = Math.max(
                 node.confirmedQueueNanos(delays, newest, now),
                 queueInSight() ? delays.standingQueueNanos() - delays.peerStallNanos() : 0);
-        node.congestion.sawQueue(queue, now);
-        bottleneck.congestion.sawQueue(queue, now);
+        long believed = bottleneck.believedQueueNanos(queue, now);
+        doubtedNanos = believed < queue ? Math.max(doubtedNanos, queue) : 0;
+        sawQueue(believed, now);
+    }
+
+    private void sawQueue(long nanos, long now) {
+        node.congestion.sawQueue(nanos, now);
+        bottleneck.congestion.sawQueue(nanos, now);
+    }
+
+    /** It shows that the delay before it was a queue. */
+    private void sawLoss(long now) {
+        if (doubtedNanos > 0) sawQueue(doubtedNanos, now);
+        doubtedNanos = 0;
+        if (reach == Nearness.WORLD) node.congestion.sawLoss();
+        bottleneck.congestion.sawLoss();
     }
 
     public void arrived(SentPacket packet, long now) {
@@ -52,7 +67,7 @@ public final class CongestionDetector {
         else
             packet.controller.delivered(
                     packet,
-                    Math.max(0, queue - delays.peerStallNanos()),
+                    bottleneck.believedQueueNanos(Math.max(0, queue - delays.peerStallNanos()), now),
                     Math.max(0, delays.lastingQueueNanos() - queue),
                     now);
     }
@@ -61,7 +76,7 @@ public final class CongestionDetector {
     private boolean believesDelay(long now) {
         long stall = Math.max(delays.peerStallNanos(), node.stallMillis() * Nanos.MILLI);
         return (reach == Nearness.WORLD && stall < STALLING_NANOS)
-                || bottleneck.sinceOverflowNanos(now) < 30 * Nanos.SECOND;
+                || bottleneck.sinceOverflowNanos(now) < Bottleneck.OVERFLOW_MEMORY_NANOS;
     }
 
     /**
@@ -80,8 +95,7 @@ public final class CongestionDetector {
 
         if (!refused && (!timedOut || alone)) loss.count(true, overflow || timedOut || nodeCongested(now));
         if (alone && reach != Nearness.SITE && !overflow && !overflowedLately(now)) node.count(true, now);
-        if (reach == Nearness.WORLD) node.congestion.sawLoss();
-        bottleneck.congestion.sawLoss();
+        sawLoss(now);
         if (!overflow) return false;
         bottleneck.overflowed(now);
         if (packet.controller != null) packet.controller.dropped(packet, queued ? delays.standingQueueNanos() : 0, now);
@@ -91,10 +105,7 @@ public final class CongestionDetector {
     /** A full queue drops the tail of a burst, so it shows in the last answers and is then a silence. */
     public void timedOut(Queue<SentPacket> flight, long now) {
         if (reach != Nearness.WORLD) return;
-        if (believesDelay(now)) {
-            node.congestion.sawLoss();
-            bottleneck.congestion.sawLoss();
-        }
+        if (believesDelay(now)) sawLoss(now);
         if (!bottleneck.queuedLately(now) && nodeState(now) != Congestion.State.OVERFLOWING) return;
         for (SentPacket packet : flight) {
             if (packet.controller == null) continue;

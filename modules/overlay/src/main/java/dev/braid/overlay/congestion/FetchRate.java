@@ -36,6 +36,9 @@ final class FetchRate implements RateController {
     private long heldAt;
     private long bytesSinceChange;
 
+    /** Whether this fetch has overflowed a queue. Packets that meet on so narrow a link look like jitter. */
+    private boolean overflowed;
+
     FetchRate(DoubleSupplier loss, long now) {
         this.loss = loss;
         changedAt = sentAt = heldAt = now - Nanos.AGES;
@@ -48,7 +51,10 @@ final class FetchRate implements RateController {
 
     @Override
     public long opensAt(long waitingBytes, long window, long now) {
-        if (now - sentAt > FORGET_NANOS) change(FIRST_BYTES_PER_SECOND, now);
+        if (now - sentAt > FORGET_NANOS) {
+            change(FIRST_BYTES_PER_SECOND, now);
+            overflowed = false;
+        }
         return now;
     }
 
@@ -74,13 +80,14 @@ final class FetchRate implements RateController {
 
     /** Near the limit, a part of the step is the same for all senders, which evens out their shares. */
     private double step(long queueNanos, long roundTripNanos, long now) {
-        if (now - heldAt > FORGET_NANOS || jitter.rangeNanos() > TARGET_NANOS)
+        if (now - heldAt > FORGET_NANOS || (jitter.rangeNanos() > TARGET_NANOS && !overflowed))
             return bytesPerSecond * FIRST_GAIN * (1 - (double) queueNanos / TARGET_NANOS);
         return (RISE_BYTES_PER_SECOND + RISE * bytesPerSecond) * roundTripNanos / Nanos.SECOND;
     }
 
     @Override
     public void dropped(SentPacket packet, long queueNanos, long now) {
+        overflowed |= queueNanos > jitter.rangeNanos() + 3 * TARGET_NANOS;
         // Random loss beside jitter passes for overflow.
         if (queueNanos >= jitter.rangeNanos() || loss.getAsDouble() > 2 * CongestionDetector.HEAVY_LOSS)
             backOff(packet, 0.7, now);

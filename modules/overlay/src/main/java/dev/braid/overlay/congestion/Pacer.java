@@ -20,7 +20,7 @@ public final class Pacer {
     /** A detour's traffic comes on top of what its links carried before, so it starts with care. */
     private static final long DETOUR_SPREAD_NANOS = 350 * Nanos.MILLI;
 
-    private static final long DIRECT_SPREAD_NANOS = 100 * Nanos.MILLI;
+    static final long DIRECT_SPREAD_NANOS = 100 * Nanos.MILLI;
     private static final long FORGET_NANOS = 120 * Nanos.SECOND;
 
     /** What one peer has for one path. */

@@ -21,6 +21,9 @@ public interface Link {
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();
 
+    /** Says that what was just queued is the share of another sender, which has fallen silent. */
+    default void tookOver() {}
+
     /** For how long every path has been down, or zero. */
     long unreachableNanos();
 

@@ -35,6 +35,7 @@ public final class Links {
     public static final long TICK_NANOS = 500 * Nanos.MILLI;
     static final PacketChunk.Type[] TYPES = PacketChunk.Type.values();
     private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
+    private static final long BACKLOG_NANOS = 100 * Nanos.MILLI;
     private static final int TICKS_PER_SWEEP = 40;
     private static final int UDP_AND_IP_BYTES = 28;
 
@@ -176,6 +177,11 @@ public final class Links {
         return stalls.awakeNanos();
     }
 
+    /** After a pause the socket holds seconds of probes and copies. To answer or relay them all would fill a narrow cable. */
+    boolean readsBacklog() {
+        return awakeNanos() < BACKLOG_NANOS;
+    }
+
     public void tick(long lateNanos) {
         long now = loop.nanos();
         conditions.timerRan(lateNanos, now);
@@ -204,6 +210,7 @@ public final class Links {
         Header header = Header.read(in);
         if (header.from() == self || (header.to() != self && !header.route().passes(self)))
             throw new MalformedException("the datagram's route doesn't lead here");
+        if (!header.route().isDirect() && readsBacklog()) return;
         boolean inquiry = header.kind() == Header.Kind.INQUIRY && header.to() == self;
         if (!inquiry
                 && !peers.containsKey(header.from())

@@ -26,7 +26,6 @@ final class PacketWriter {
     static final int ENVELOPE_BYTES = Network.MAX_DATAGRAM_BYTES - Keyring.MAX_BODY_BYTES;
     private static final int MAX_INBOUND_PATHS = 16;
     private static final int MAX_CHALLENGES_PER_TICK = 16;
-    private static final long BACKLOG_NANOS = 100 * Nanos.MILLI;
 
     private final Links links;
     private final Session session;
@@ -70,11 +69,7 @@ final class PacketWriter {
 
     /** Offers a new session. It acknowledges the packet too, so that the handshake also finds and measures a path. */
     void challenge(Header refused, @Nullable PathHeader packet, long now) {
-        // After a pause the socket holds many seconds of probes, and answering them all at once would fill a narrow
-        // cable.
-        boolean backlog = links.awakeNanos() < BACKLOG_NANOS;
-        if (backlog && (challenges > 0 || !refused.route().isDirect())) return;
-        if (++challenges > MAX_CHALLENGES_PER_TICK) return;
+        if (++challenges > (links.readsBacklog() ? 1 : MAX_CHALLENGES_PER_TICK)) return;
         body.clear().i32(refused.echo()).u8(PathHeader.ABSENT);
         if (packet != null) {
             var arrivals = new AckTracker(packet);
@@ -98,7 +93,7 @@ final class PacketWriter {
             inbound.add(arrivals);
         }
         arrivals.add(packet, now);
-        if (bare || arrivals.full()) acknowledge(arrivals.back, now);
+        if ((bare && !links.readsBacklog()) || arrivals.full()) acknowledge(arrivals.back, now);
     }
 
     void acknowledgeDueBy(long horizon, long now) {

@@ -121,6 +121,11 @@ public final class Peer implements Link {
         flushSoon();
     }
 
+    @Override
+    public void tookOver() {
+        paths.primary.path().bottleneck.tookOver();
+    }
+
     /** Whether the way has lately been shown to have little room. */
     public boolean narrow() {
 

@@ -161,7 +161,11 @@ public final class PathSelector {
         for (Path path : all)
             if (path != lead
                     && standsIn(path, now)
-                    && !(straight && (path.feedback.overflowedLately(now) || path.queuedLately(now) || path.full(now)))
+                    && !(straight
+                            && (!path.avoidsDirectLink
+                                    || path.feedback.overflowedLately(now)
+                                    || path.queuedLately(now)
+                                    || path.full(now)))
                     && !path.forward.isDirect()
                     && path.cost() < shortest + (rationed ? 3 : 1) * STRIPE_SLACK_NANOS) carriers.add(path);
         return carriers.isEmpty() ? List.of(lead) : carriers;

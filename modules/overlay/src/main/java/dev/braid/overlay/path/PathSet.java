@@ -318,7 +318,7 @@ public final class PathSet {
                 && Collections.indexOfSubList(regions, List.of(home, goal)) < 0;
     }
 
-    /** Paths to the same region, by the same relays, are taken to share their narrowest link. */
+    /** Paths to the same region, by the same relays or over the same cable, are taken to share their narrowest link. */
     private Bottleneck bottleneck(Route route, Node end) {
         Nearness distance = geography.reach(end);
         String place = switch (distance) {
@@ -326,7 +326,8 @@ public final class PathSet {
             case REGION -> end.site();
             case WORLD -> geography.region(end);
         };
-        return pacer.bottleneck(route, distance, place);
+        boolean crossesDirectLink = distance == Nearness.WORLD && !avoidsDirectLink(route);
+        return pacer.bottleneck(crossesDirectLink ? Route.DIRECT : route, distance, place);
     }
 
     private void drop(Path path) {

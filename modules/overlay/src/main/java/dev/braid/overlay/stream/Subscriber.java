@@ -74,6 +74,7 @@ final class Subscriber {
         if (shareChanged)
             for (var transfer : answered.values())
                 if (transfer.isPresent()) transfer.get().send(link);
+        if (last.share() == Share.HALF && next.share() == Share.WHOLE) link.tookOver();
         boolean anyCatchUp = next.neededFrom() > next.cursor() || last.neededFrom() > next.cursor();
         if (shareChanged || (anyCatchUp && next.neededFrom() != last.neededFrom())) link.sortAgain();
     }
