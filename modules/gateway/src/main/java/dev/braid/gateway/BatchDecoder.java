@@ -69,6 +69,7 @@ final class BatchDecoder {
         Supplier<ParsedBatch> read = () -> {
             BatchParser its = Objects.requireNonNull(held.get());
             byte[] body = headers.gzip() ? GzipBody.inflate(sent, inflatedBytes) : sent;
+            if (GzipBody.isGzip(body)) throw new MalformedException("the body is gzip, so send Content-Encoding: gzip");
             if (headers.source() instanceof String source) body = BareRows.asOneOff(source, body);
             return headers.binary() ? its.binary(body) : its.request(body, headers.idempotencyKey(), nonce);
         };

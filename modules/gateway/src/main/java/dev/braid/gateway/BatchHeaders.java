@@ -29,7 +29,7 @@ record BatchHeaders(
 
     static BatchHeaders of(Request request, String stream) {
         String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
-        boolean gzip = "gzip".equalsIgnoreCase(encoding);
+        boolean gzip = "gzip".equalsIgnoreCase(encoding) || "x-gzip".equalsIgnoreCase(encoding);
         if (encoding != null && !gzip && !encoding.equalsIgnoreCase("identity"))
             throw new HttpError(415, "compress with gzip, or not at all");
         Map<String, String> parameters = request.parameters("site", "source");

@@ -191,7 +191,9 @@ final class BatchIntake {
             this.body = body;
             bodyBytes = body.size();
             inflatedBytes = headers.gzip() ? GzipBody.statedSize(body, MOST_BODY_BYTES) : bodyBytes;
-            weight = weightOf(body, inflatedBytes, headers, stream.schema().size());
+            weight = Math.max(
+                    bodyBytes,
+                    weightOf(body, inflatedBytes, headers, stream.schema().size()));
         }
 
         @Override

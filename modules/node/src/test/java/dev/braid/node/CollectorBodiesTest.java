@@ -96,6 +96,10 @@ class CollectorBodiesTest {
         byte[] joined = Arrays.copyOf(whole, 2 * whole.length);
         System.arraycopy(whole, 0, joined, whole.length, whole.length);
         assertRefused(post(BARE, joined, GZIP), 400, "several files joined");
+        byte[] empties =
+                new String(gzip(new byte[0]), ISO_8859_1).repeat(50_000).getBytes(ISO_8859_1);
+        assertRefused(post(BARE, empties, GZIP), 400, "several files joined");
+        assertRefused(post(BARE, whole), 400, "send Content-Encoding");
         whole[whole.length - 6] ^= 1;
         assertRefused(post(BARE, whole, GZIP), 400, "damaged");
         assertRefused(post(BARE, (ONE + "\n" + TWO.substring(0, 20)).getBytes(UTF_8)), 400, "line 2");

@@ -9,6 +9,7 @@ import java.util.zip.GZIPInputStream;
 /** The JDK takes joined files that are cut within a later header for whole ones. A whole one ends with the size of its last part. */
 public final class WholeGzip extends GZIPInputStream {
     private final Tail tail;
+    private boolean isReading;
 
     private static final class Tail extends FilterInputStream {
         int lastFourBytes;
@@ -43,7 +44,16 @@ public final class WholeGzip extends GZIPInputStream {
 
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
-        int count = super.read(into, offset, length);
+        // The JDK calls this again for each further part, so many empty ones would overflow the stack.
+        if (isReading) return 0;
+        int count;
+        isReading = true;
+        try {
+            do count = super.read(into, offset, length);
+            while (count == 0 && length > 0);
+        } finally {
+            isReading = false;
+        }
         if (count < 0 && tail.lastFourBytes != (int) inf.getBytesWritten()) throw new EOFException();
         return count;
     }

@@ -29,4 +29,16 @@ class WholeGzipTest {
                         .isInstanceOf(EOFException.class);
         }
     }
+
+    @Test
+    void anyNumberOfEmptyPartsMayBeJoined() throws IOException {
+        var joined = new ByteArrayOutputStream();
+        for (int part = 0; part <= 50_000; part++)
+            try (var out = new GZIPOutputStream(joined)) {
+                if (part % 25_000 == 0) out.write(7);
+            }
+        try (var in = new WholeGzip(new ByteArrayInputStream(joined.toByteArray()))) {
+            assertThat(in.readAllBytes()).containsExactly(7, 7, 7);
+        }
+    }
 }
