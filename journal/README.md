@@ -62,6 +62,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [frames](frames.md) | Coding groups by a forecast, dividing without decoding, and a merge that lost |
 | [one-scan](one-scan.md) | One scan of a window for all of a site's stages |
+| [paths](paths.md) | Texts cut into rows, and aggregates with OVER |
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
@@ -178,6 +179,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
 | [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools |
+| [compressed-bodies](compressed-bodies.md) | Gzip at nodes, and rows with no batch around them |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |
 | [audit-0.7](audit-0.7.md) | Early work, left-out sites and the upgrade, checked from outside against an oracle in Python |
 | [assumptions](assumptions.md) | The code, read against what it relies on |

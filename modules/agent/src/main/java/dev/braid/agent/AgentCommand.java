@@ -221,7 +221,7 @@ public final class AgentCommand implements Tool {
                 kafka != null && input.format.equals("avro")
                         ? input.avro(layout.schema(), kafka.registry())
                         : input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
-        return new MessageFeed(formats.getLast(), layout, input.format.equals("atlas"), progress);
+        return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress);
     }
 
     /** Null while the nodes don't answer. The rows then wait in the spool until they do. */

@@ -1,6 +1,7 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.AtlasPings;
+import dev.braid.agent.formats.AtlasTraceroutes;
 import dev.braid.agent.formats.Avro;
 import dev.braid.agent.formats.BgpDump;
 import dev.braid.agent.formats.Csv;
@@ -31,7 +32,8 @@ import picocli.CommandLine.Option;
 
 /** What the agent reads, and the stream that it makes of it. */
 final class InputOptions {
-    private static final String FORMATS = "atlas, ris-live, bgpdump, fping, jsonl, csv, avro, prometheus or otlp";
+    private static final String FORMATS =
+            "atlas, atlas-traceroute, ris-live, bgpdump, fping, jsonl, csv, avro, prometheus or otlp";
 
     @Option(names = "--format", required = true, paramLabel = "FORMAT", description = FORMATS + ".")
     String format;
@@ -39,7 +41,7 @@ final class InputOptions {
     @Option(
             names = "--stream",
             description =
-                    "The stream to feed. Default: route_changes for the routing formats, and measurements for the others.")
+                    "The stream to feed. Default: route_changes for the routing formats, hops for traceroutes, and measurements for the others.")
     @Nullable
     String stream;
 
@@ -93,10 +95,12 @@ final class InputOptions {
     int periodMillis;
 
     String stream() {
-        return stream != null ? stream : isRouting() ? RouteChanges.STREAM : Measurements.STREAM;
+        if (stream != null) return stream;
+        return isTraceroute() ? AtlasTraceroutes.STREAM : isRouting() ? RouteChanges.STREAM : Measurements.STREAM;
     }
 
     Schema schema() {
+        if (isTraceroute()) return AtlasTraceroutes.SCHEMA;
         if (isRouting() && columns != null && RouteChanges.WITHOUT_PEER.encodesLike(columns))
             return RouteChanges.WITHOUT_PEER;
         if (!namesItsColumns() && protocol() == null) return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
@@ -116,6 +120,7 @@ final class InputOptions {
             throw new MalformedException("--field is for jsonl, avro, prometheus and otlp");
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
+            case "atlas-traceroute" -> new AtlasTraceroutes(values);
             case "ris-live" -> new RisLive(values, changes);
             case "bgpdump" -> new BgpDump(values, changes, withTable);
             case "fping" -> new Fping(values);
@@ -170,13 +175,16 @@ final class InputOptions {
         return switch (format) {
             case "ris-live" -> LiveSocket.Dialect.ris(filter);
             case "atlas" -> LiveSocket.Dialect.atlas(filter);
+            case "atlas-traceroute" ->
+                LiveSocket.Dialect.atlas(
+                        filter != null ? filter : "{\"streamType\": \"result\", \"type\": \"traceroute\"}");
             default -> throw new MalformedException("only ris-live and atlas can be read from a WebSocket");
         };
     }
 
     /** Whether a record's rows don't depend on the records before it. */
     boolean hasSeparateRecords() {
-        return format.equals("jsonl") || format.equals("avro") || format.equals("atlas");
+        return format.equals("jsonl") || format.equals("avro") || isAtlas();
     }
 
     /** Whether the rows are to have whatever columns the stream has gained. */
@@ -186,6 +194,14 @@ final class InputOptions {
 
     private boolean namesItsColumns() {
         return format.equals("jsonl") || format.equals("csv") || format.equals("avro");
+    }
+
+    boolean isAtlas() {
+        return format.equals("atlas") || isTraceroute();
+    }
+
+    private boolean isTraceroute() {
+        return format.equals("atlas-traceroute");
     }
 
     boolean isRouting() {

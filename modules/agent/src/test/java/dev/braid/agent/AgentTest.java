@@ -69,6 +69,7 @@ class AgentTest {
         "atlas,atlas/anchor-mesh-2020.jsonl,2994,5",
         "atlas,atlas/edge-cases-2026.jsonl,13,10",
         "atlas,atlas/firmware-2012-2014.jsonl,38,4",
+        "atlas-traceroute,atlas/not-ping-traceroute.jsonl,50,7",
         "fping,fping/loopback-count.txt,78,12",
         "fping,fping/loopback-vcount.txt,53,7",
         "fping,fping/timestamped-count.txt,2,2",

@@ -127,6 +127,22 @@ class FeedsTest {
     }
 
     @Test
+    void aTracerouteGivesARowForEachPacketThatWasSent() throws Exception {
+        var printed = print("atlas-traceroute", """
+                {"type":"traceroute","prb_id":7,"timestamp":1799145600,"endtime":1799145604,"dst_addr":"192.0.2.9","result":[
+                 {"hop":1,"result":[{"from":"10.0.0.1","rtt":1.5},{"from":"10.0.0.1","rtt":1.6,"dup":true},{"x":"*"}]},
+                 {"hop":2,"result":[{"from":"10.0.0.1","late":1},{"error":"sendto failed"},{"from":"10.0.0.2","err":"N","rtt":3}]},
+                 {"hop":3,"error":"sendto failed: Network is unreachable"}]}
+                {"type":"traceroute","prb_id":8,"timestamp":1799145600,"result":[{"error":"name resolution failed"}]}
+                """);
+        assertThat(printed.each("hop")).containsExactly("1", "1", "2");
+        assertThat(printed.each("router")).containsExactly("10.0.0.1", "null", "10.0.0.2");
+        assertThat(printed.each("rtt_us")).containsExactly("1500", "null", "3000");
+        assertThat(printed.each("ts")).containsOnly("1799145604000");
+        assertThat(printed.each("source")).containsOnly("atlas-7");
+    }
+
+    @Test
     void changesKeepTheirOrderAndASessionTakesOnlyItsOwnRoutesDown() throws Exception {
         Run run = print("bgpdump", """
                 BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP

@@ -84,6 +84,7 @@ final class Reference {
         switch (programs.get(stage).operators().get(index)) {
             case Operator.Narrow _, Operator.Bundle _, Operator.Section _ ->
                 throw new IllegalArgumentException("only shared plans have this");
+            case Operator.Unnest _ -> throw new IllegalArgumentException("DuckDB is the reference for arrays");
             case Operator.Scan scan -> {
                 for (Batch batch : input.get(at).get(site)) {
                     var decoded = new Rows(scan.schema());
@@ -183,6 +184,7 @@ final class Reference {
         return switch (programs.get(stage).operators().get(index)) {
             case Operator.Narrow _, Operator.Bundle _, Operator.Section _ ->
                 throw new IllegalArgumentException("only shared plans have this");
+            case Operator.Unnest _ -> throw new IllegalArgumentException("DuckDB is the reference for arrays");
             case Operator.Scan scan -> scan.schema().size() + 3;
             case Operator.Input in -> {
                 int from = plan.stages().get(stage).inputs().get(in.edge()).from();

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class ExamplesTest {
     private static final long FIRST = 1_800_000_000L;
     private static final Map<String, QueryPlan> PLANS =
-            Examples.plans(Stream.of("incidents", "lasting-incidents", "loss-by-origin", "silent-probes")
+            Examples.plans(Stream.of("incidents", "lasting-incidents", "loss-by-origin", "paths", "silent-probes")
                     .map(Examples::script)
                     .collect(Collectors.joining()));
     private static final BatchParser MEASUREMENTS =
@@ -113,6 +113,17 @@ class ExamplesTest {
                 .isEqualTo("[{'origin_as':2,'sent':2,'lost':1,'loss_percent':50.00}]");
         assertThat(json(run.next(List.of(pings(run, "a", "10.1.2.3", "null")))))
                 .isEqualTo("[{'origin_as':1,'sent':1,'lost':1,'loss_percent':100.00}]");
+    }
+
+    @Test
+    void lossCountsOnceForEachTransitNetwork() {
+        var run = run("loss_by_transit");
+        String row = "'prefix':'%s','kind':'announce','as_path':'%s'";
+        run.next(List.of(
+                input(run, "route_changes", ROUTES, "collector", row.formatted("10.0.0.0/8", "1 2 2 2 3 3")),
+                input(run, "route_changes", ROUTES, "collector", row.formatted("11.0.0.0/8", "1 4"))));
+        assertThat(json(run.next(List.of(pings(run, "a", "10.1.2.3", "null"), pings(run, "b", "11.1.2.3", "5")))))
+                .isEqualTo("[{'asn':'1','sent':2,'lost':1},{'asn':'2','sent':1,'lost':1}]");
     }
 
     @Test

@@ -60,7 +60,7 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT n FROM m WHERE ^target = '1.2.3' | is no INET
             CREATE QUERY q AS SELECT n FROM m WHERE ^target = tag | don't go together
             CREATE QUERY q AS SELECT n FROM m GROUP BY ^ROLLUP(n) | not supported
-            CREATE QUERY q AS SELECT ^SUM(n) OVER (PARTITION BY tag) FROM m | HOP or LAGGED
+            CREATE QUERY q AS SELECT SUM(n) OVER ^(PARTITION BY tag ORDER BY ts) FROM m | HOP or LAGGED
             CREATE QUERY q AS SELECT LAG(n) OVER ^(PARTITION BY tag ORDER BY ts) FROM m | RANGE INTERVAL
             CREATE QUERY q AS SELECT LAG(COUNT(*)) OVER ^(ORDER BY DATE_TRUNC('second', ts)) FROM m GROUP BY DATE_TRUNC('second', ts) | RANGE INTERVAL
             CREATE QUERY q AS SELECT LAG(COUNT(*)) OVER ^(ORDER BY MIN(ts)) FROM TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_end | RANGE INTERVAL

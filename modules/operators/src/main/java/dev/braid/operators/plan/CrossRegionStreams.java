@@ -36,7 +36,7 @@ public final class CrossRegionStreams {
 
     private static boolean keepsRowsApart(Operator operator) {
         return switch (operator) {
-            case Operator.Input _, Operator.Union _, Operator.Filter _, Operator.Project _ -> true;
+            case Operator.Input _, Operator.Union _, Operator.Filter _, Operator.Project _, Operator.Unnest _ -> true;
             case Operator.TopN top -> top.ranking() == Operator.Ranking.NONE;
             default -> false;
         };

@@ -208,6 +208,7 @@ public final class LatePaths {
             case Operator.Filter(int input, Expr condition) ->
                 trace(stage, input, use.testing(columnsOf(condition)), path);
             case Operator.Project(int input, List<Expr> columns) -> traceColumns(stage, input, columns, use, path);
+            case Operator.Unnest unnest -> traceUnnest(stage, unnest, use, path);
             case Operator.Aggregate aggregate -> traceAggregate(stage, aggregate, use, path);
             case Operator.Merge merge -> !merge.keys().isEmpty() && trace(stage, merge.input(), use, path);
             case Operator.Finish(int input) -> trace(stage, input, use, path);
@@ -225,6 +226,16 @@ public final class LatePaths {
                         && traceUnpaired(stage, sequence.input(), use, path);
             default -> false;
         };
+    }
+
+    /** The text decides which rows there are, and both added columns are made of it. */
+    private boolean traceUnnest(int stage, Operator.Unnest unnest, Use use, Path path) {
+        var columns = new ArrayList<Expr>();
+        for (int column = 0; column < width(stage, unnest.input()); column++)
+            columns.add(new Expr.Ref(column, Type.VARCHAR));
+        Expr ofText = Expr.call(Op.CHAR_LENGTH, Type.BIGINT, columns.get(unnest.column()));
+        columns.addAll(List.of(ofText, ofText));
+        return trace(stage, unnest.input(), use.before(columns).testing(columnsOf(ofText)), path);
     }
 
     /** A full join of streams passes the rows of both sides, if what is tested would be the same with a partner. */

@@ -31,6 +31,9 @@ public sealed interface Operator {
 
     record Project(int input, List<Expr> columns) implements Operator {}
 
+    /** Each row once for each part of a text column, followed by that part and its position from 1. An empty or null text has none. */
+    record Unnest(int input, int column, String separator) implements Operator {}
+
     /** A partial row for each key that occurs. With no calls, this is DISTINCT. */
     record Aggregate(int input, List<Expr> keys, List<AggregateCall> calls) implements Operator {}
 
@@ -171,6 +174,8 @@ public sealed interface Operator {
             case Scan _, Input _, Section _, Values _ -> this;
             case Filter(int input, var condition) -> new Filter(change.applyAsInt(input), condition);
             case Project(int input, var columns) -> new Project(change.applyAsInt(input), columns);
+            case Unnest(int input, int column, var separator) ->
+                new Unnest(change.applyAsInt(input), column, separator);
             case Aggregate(int input, var keys, var calls) -> new Aggregate(change.applyAsInt(input), keys, calls);
             case Merge(int input, var keys) -> new Merge(change.applyAsInt(input), keys);
             case Slide(int input, int oldest, int newest) -> new Slide(change.applyAsInt(input), oldest, newest);

@@ -26,6 +26,7 @@ public sealed interface Partitioning {
                         case Operator.Input(int edge) -> ofInput(edges.get(edge), 0, programs);
                         case Operator.Section(int edge, int index) -> ofInput(edges.get(edge), index, programs);
                         case Operator.Filter filter -> all.get(filter.input());
+                        case Operator.Unnest unnest -> all.get(unnest.input());
                         case Operator.Slide slide -> all.get(slide.input());
                         case Operator.Panes panes -> all.get(panes.input());
                         case Operator.Finish finish -> all.get(finish.input());

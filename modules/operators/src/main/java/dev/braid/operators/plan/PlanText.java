@@ -54,6 +54,8 @@ public final class PlanText {
             case Operator.Values values -> values.rows().size() + " fixed rows";
             case Operator.Filter(int input, Expr condition) -> "filter #" + input + " " + expr(condition);
             case Operator.Project(int input, var columns) -> "project #" + input + " " + exprs(columns);
+            case Operator.Unnest(int input, int column, String separator) ->
+                "unnest #%d $%d by '%s'".formatted(input, column, separator);
             case Operator.Aggregate(int input, var keys, var calls) ->
                 "aggregate #" + input + " by " + exprs(keys) + " " + calls(calls);
             case Operator.Merge merge -> "merge #" + merge.input();

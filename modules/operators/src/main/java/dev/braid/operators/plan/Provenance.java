@@ -99,6 +99,8 @@ public record Provenance(
                         }
                         case Operator.Project project ->
                             all.get(project.input()).settled().projected(project.columns());
+                        case Operator.Unnest unnest ->
+                            all.get(unnest.input()).settled().unnested(unnest);
                         case Operator.Aggregate aggregate -> {
                             Provenance input = all.get(aggregate.input()).settled();
                             List<String> keys = input.texts(aggregate.keys());
@@ -218,6 +220,12 @@ public record Provenance(
                 concat(columns, marked("step" + steps.size(), rank)),
                 0,
                 new Ranked(top, this));
+    }
+
+    private Provenance unnested(Operator.Unnest unnest) {
+        String parts = "parts of " + column(unnest.column()) + " by "
+                + text(new Expr.Literal(unnest.separator(), Type.VARCHAR));
+        return then(parts).with(concat(columns, marked("step" + steps.size(), List.of(parts, "places of " + parts))));
     }
 
     private Provenance sequenced(Operator.Sequence sequence) {

@@ -33,7 +33,7 @@ final class Divisibility {
         return switch (operator) {
             case Operator.Scan _ -> Holds.ITS_SHARE;
             case Operator.Values _ -> Holds.ALL;
-            case Operator.Filter _, Operator.Project _ -> inputs.getFirst();
+            case Operator.Filter _, Operator.Project _, Operator.Unnest _ -> inputs.getFirst();
             case Operator.Union _ when areAll(inputs, Holds.ITS_SHARE) -> Holds.ITS_SHARE;
             case Operator.Join join when looksUp && join.kind() != Operator.JoinKind.FULL -> Holds.ITS_SHARE;
             case Operator.JoinAggregate _ when looksUp -> Holds.ITS_SHARE;

@@ -34,6 +34,7 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StepNode;
 import dev.braid.operators.node.TenantLimitNode;
 import dev.braid.operators.node.TopNode;
+import dev.braid.operators.node.UnnestNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.Expr;
@@ -229,6 +230,7 @@ final class GraphBuilder {
             case Operator.Filter filter when having(filter) instanceof OperatorNode node -> node;
             case Operator.Filter filter -> add(new StepNode(step(index), Chunk.EMPTY), node(filter.input()));
             case Operator.Project project -> add(new StepNode(step(index), Chunk.EMPTY), node(project.input()));
+            case Operator.Unnest unnest -> add(new UnnestNode(unnest, neededColumns.of(index)), node(unnest.input()));
             case Operator.Finish finish ->
                 add(new StepNode(step(index), emptyAggregate(shapes.get(finish.input()))), node(finish.input()));
             case Operator.Aggregate aggregate ->

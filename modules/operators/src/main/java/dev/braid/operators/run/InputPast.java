@@ -54,6 +54,7 @@ record InputPast(int windows, List<OperatorNode> nodes) {
             case Operator.Section(int edge, int _) -> new Descent(edge, 0);
             case Operator.Filter _,
                     Operator.Project _,
+                    Operator.Unnest _,
                     Operator.Aggregate _,
                     Operator.Merge _,
                     Operator.Narrow _,

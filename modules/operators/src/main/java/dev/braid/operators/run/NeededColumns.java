@@ -51,6 +51,10 @@ final class NeededColumns {
                     if (wanted.get(c))
                         ExprAnalysis.markColumns(project.columns().get(c), needed[project.input()]);
             }
+            case Operator.Unnest(int input, int column, var _) -> {
+                needed[input].or(wanted.get(0, width(input)));
+                needed[input].set(column);
+            }
             case Operator.Aggregate aggregate -> {
                 ExprAnalysis.markColumns(aggregate.keys(), needed[aggregate.input()]);
                 markCalls(aggregate.calls(), needed[aggregate.input()]);

@@ -5,6 +5,7 @@ import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.vector.Vector;
@@ -50,6 +51,11 @@ final class TypeChecker {
             case Operator.Project project -> {
                 ExprAnalysis.check(project.columns(), plain(earlier.get(project.input())));
                 yield Shape.plain(ExprAnalysis.types(project.columns()));
+            }
+            case Operator.Unnest(int input, int column, var _) -> {
+                List<Type> types = plain(earlier.get(input));
+                ExprAnalysis.check(new Expr.Ref(column, Type.VARCHAR), types);
+                yield joined(types, List.of(Type.VARCHAR, Type.BIGINT));
             }
             case Operator.Aggregate aggregate -> {
                 List<Type> input = plain(earlier.get(aggregate.input()));

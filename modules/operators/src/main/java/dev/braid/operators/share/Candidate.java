@@ -55,7 +55,7 @@ public final class Candidate {
         return Outputs.of(plan, stage, programs::get);
     }
 
-    /** A table's or a sequence's state is its query's own, and a user's code must not be able to harm another query. */
+    /** A table's or a sequence's state is its query's own, and a user's code or a text of many parts must not be able to harm another query. */
     private boolean mayShare() {
         if (!plan.queriesRead().isEmpty()) return false;
         for (Stage.Edge edge : plan.stages().getLast().inputs())
@@ -67,7 +67,9 @@ public final class Candidate {
                 && programs.stream().allMatch(program -> program.sliceBy() == null)
                 && programs.stream()
                         .flatMap(program -> program.operators().stream())
-                        .noneMatch(operator -> operator.keepsTable() || operator instanceof Operator.Sequence);
+                        .noneMatch(operator -> operator.keepsTable()
+                                || operator instanceof Operator.Sequence
+                                || operator instanceof Operator.Unnest);
     }
 
     private String describeKeys(Operator.Aggregate aggregate, int stage) {

@@ -95,7 +95,7 @@ public final class Costs {
     /** Whether it has about as many rows as there are sites at most, however many rows come in. */
     static boolean hasFewRows(Rel rel) {
         return switch (rel) {
-            case Rel.Scan _, Rel.Span _ -> false;
+            case Rel.Scan _, Rel.Span _, Rel.Unnest _ -> false;
             case Rel.Sequence sequence -> !sequence.holdsRowsBack() && hasFewRows(sequence.input());
             case Rel.Values values -> values.rows().size() <= FEW_ROWS;
             case Rel.Calc calc -> hasFewRows(calc.input());

@@ -33,6 +33,7 @@ public final class Delay {
                     apply(calc.input()),
                     Lists.map(calc.filters(), this::earlier),
                     Lists.map(calc.columns(), this::earlier));
+        if (rel instanceof Rel.Unnest) return rel.withInputs(this::apply);
         if (rel instanceof Rel.Aggregate aggregate)
             return new Rel.Aggregate(
                     apply(aggregate.input()),

@@ -52,7 +52,7 @@ public final class Nullability {
                 join.kind() != JoinKind.INNER
                         || mayBeNull(
                                 join.right(), Exprs.shift(expr, -join.left().width()));
-            case Rel.Calc _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
+            case Rel.Calc _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Unnest _, Rel.Union _ ->
                 rel.inputs().stream().anyMatch(input -> column >= input.width() || mayBeNull(input, expr));
         };
     }

@@ -66,6 +66,7 @@ public final class Optimizer {
                         Lists.concat(calc.filters(), Exprs.inline(filters, calc.columns())),
                         Exprs.inline(columns, calc.columns()));
             case Rel.Union union -> union(union, filters, columns);
+            case Rel.Unnest unnest -> unnest(unnest, filters, columns);
             case Rel.Span span -> span(span, filters, columns);
             case Rel.Aggregate aggregate -> aggregates.rewrite(aggregate, filters, columns);
             case Rel.Join join -> new JoinRewrite(this, asInner(join, filters)).rewrite(filters, columns);
@@ -142,6 +143,23 @@ public final class Optimizer {
                 union.inputs(), input -> rewrite(input, filters, columns).orInput())));
     }
 
+    private Calc unnest(Rel.Unnest unnest, List<Expr> filters, List<Expr> columns) {
+        int width = unnest.input().width();
+        List<Expr> below = Lists.filter(filters, filter -> Exprs.readsOnly(filter, column -> column < width));
+        List<Expr> above = Lists.filter(filters, filter -> !below.contains(filter));
+        var read = new TreeSet<>(Exprs.used(Lists.concat(above, columns)));
+        read.add(unnest.column());
+        List<Integer> kept = List.copyOf(read.headSet(width));
+        List<Integer> given = Lists.concat(kept, List.of(width, width + 1));
+        return new Calc(
+                new Rel.Unnest(
+                        narrowed(unnest.input(), below, kept).orInput(),
+                        kept.indexOf(unnest.column()),
+                        unnest.separator()),
+                Lists.map(above, filter -> Exprs.narrow(filter, given)),
+                Lists.map(columns, column -> Exprs.narrow(column, given)));
+    }
+
     private Calc span(Rel.Span span, List<Expr> filters, List<Expr> columns) {
         List<Expr> above = Lists.filter(filters, filter -> !Exprs.isTimeless(filter));
         List<Integer> kept = Exprs.used(Lists.concat(above, columns));
@@ -189,7 +207,7 @@ public final class Optimizer {
                         ? isPlace(join.left(), column)
                         : join.givesRightColumns()
                                 && isPlace(join.right(), column - join.left().width());
-            case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
+            case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Unnest _, Rel.Union _ ->
                 rel.inputs().stream().anyMatch(input -> column < input.width() && isPlace(input, column));
         };
     }

@@ -37,6 +37,7 @@ public sealed interface Rel {
         return switch (this) {
             case Scan _, Values _ -> this;
             case Calc(Rel input, var filters, var columns) -> new Calc(change.apply(input), filters, columns);
+            case Unnest(Rel input, int column, var separator) -> new Unnest(change.apply(input), column, separator);
             case Span(Rel input, var bounds, var at) -> new Span(change.apply(input), bounds, at);
             case Aggregate(Rel input, var keys, var calls, var bounds) ->
                 new Aggregate(change.apply(input), keys, calls, bounds);
@@ -110,6 +111,19 @@ public sealed interface Rel {
         @Override
         public List<Type> types() {
             return Lists.map(columns, Expr::type);
+        }
+
+        @Override
+        public List<Rel> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /** As {@link Operator.Unnest}. */
+    record Unnest(Rel input, int column, String separator) implements Rel {
+        @Override
+        public List<Type> types() {
+            return Lists.concat(input.types(), List.of(Type.VARCHAR, Type.BIGINT));
         }
 
         @Override

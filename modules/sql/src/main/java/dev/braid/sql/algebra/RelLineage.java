@@ -117,7 +117,7 @@ public final class RelLineage {
                                         grouped);
             case Rel.Sequence sessions
             when sessions.holdsRowsBack() -> grouped && expr.type().equals(Type.TIMESTAMP);
-            case Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
+            case Rel.TopN _, Rel.Sequence _, Rel.Unnest _, Rel.Union _ ->
                 rel.inputs().stream().anyMatch(input -> column < input.width() && ordersWindows(input, expr, grouped));
         };
     }
@@ -149,6 +149,7 @@ public final class RelLineage {
                                         Exprs.shift(time, -join.left().width()));
             case Rel.Sequence sequence ->
                 !sequence.holdsRowsBack() && column < sequence.input().width() && isRowTime(sequence.input(), time);
+            case Rel.Unnest(Rel input, var _, var _) -> column < input.width() && isRowTime(input, time);
             case Rel.TopN _, Rel.Union _ -> rel.inputs().stream().allMatch(input -> isRowTime(input, time));
         };
     }
@@ -180,6 +181,7 @@ public final class RelLineage {
         if (rel instanceof Rel.Aggregate aggregate && column < aggregate.keys().size())
             return Exprs.mapRefs(aggregate.keys().get(column), inner -> definition(aggregate.input(), inner));
         if (rel instanceof Rel.TopN top && column < top.input().width()) return definition(top.input(), ref);
+        if (rel instanceof Rel.Unnest(Rel input, var _, var _) && column < input.width()) return definition(input, ref);
         if (rel instanceof Rel.Join join && column < join.left().width()) return definition(join.left(), ref);
         if (rel instanceof Rel.Join join && join.givesRightColumns())
             return definition(join.right(), new Expr.Ref(column - join.left().width(), ref.type()));
@@ -212,7 +214,7 @@ public final class RelLineage {
                                 && isCoarse(
                                         join.right(),
                                         Exprs.shift(expr, -join.left().width()));
-            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
+            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Unnest _, Rel.Union _ ->
                 rel.inputs().stream().allMatch(input -> column < input.width() && isCoarse(input, expr));
         };
     }

@@ -31,7 +31,7 @@ record TextFacts(List<Group> groups) {
         if (facts != null) return facts;
         facts = switch (rel) {
             case Rel.Scan _, Rel.Values _, Rel.Union _ -> NONE;
-            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _ ->
+            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Unnest _ ->
                 of(rel.inputs().getFirst(), known);
             case Rel.Calc calc -> of(calc.input(), known).and(calc.filters()).projected(calc.columns());
             case Rel.Aggregate aggregate -> of(aggregate.input(), known).projected(aggregate.keys());

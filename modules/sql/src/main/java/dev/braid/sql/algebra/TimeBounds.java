@@ -71,7 +71,7 @@ public final class TimeBounds {
                         ? input
                         : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
             }
-            case Rel.TopN _ -> input;
+            case Rel.TopN _, Rel.Unnest _ -> input;
             case Rel.Sequence sequence -> inSequence(sequence, input);
             case Rel.Union _ ->
                 Lists.map(

@@ -114,7 +114,12 @@ final class AggregateBinder {
     }
 
     private AggregateCall bind(SqlCall call) {
-        if (SqlNodes.is(call, SqlKind.FILTER)) return bind(call.operand(0)).where(ungrouped.condition(call.operand(1)));
+        return bind(call, ungrouped);
+    }
+
+    static AggregateCall bind(SqlCall call, ExprBinder ungrouped) {
+        if (SqlNodes.is(call, SqlKind.FILTER))
+            return bind(call.operand(0), ungrouped).where(ungrouped.condition(call.operand(1)));
         String name = SqlNodes.name(call);
         Kind kind = KINDS.get(name);
         if (kind == null) throw SqlNodes.unsupported(call);

@@ -46,6 +46,10 @@ final class CalciteOperators implements SqlOperatorTable {
         Functions.BY_NAME.forEach((name, function) -> addScalar(name, function.result()));
         addScalar(Times.DATE_TRUNC, Type.TIMESTAMP);
         addScalar(JoinBinder.LONGEST_MATCH, Type.BOOLEAN);
+        addScalar(
+                TextArray.FUNCTION,
+                call -> call.getTypeFactory()
+                        .createArrayType(CalciteFront.type(call.getTypeFactory(), Type.VARCHAR), -1));
         // Calcite's own takes no doubles.
         own.put(
                 "MOD",
@@ -74,9 +78,14 @@ final class CalciteOperators implements SqlOperatorTable {
 
     /** Without a type, the result is like the first argument. */
     private void addScalar(String name, @Nullable Type result) {
-        SqlReturnTypeInference type = call -> result != null || call.getOperandCount() == 0
-                ? CalciteFront.type(call.getTypeFactory(), Objects.requireNonNullElse(result, Type.BIGINT))
-                : call.getOperandType(0);
+        addScalar(
+                name,
+                call -> result != null || call.getOperandCount() == 0
+                        ? CalciteFront.type(call.getTypeFactory(), Objects.requireNonNullElse(result, Type.BIGINT))
+                        : call.getOperandType(0));
+    }
+
+    private void addScalar(String name, SqlReturnTypeInference type) {
         SqlOperandTypeInference nullsAreAny = (call, _, operandTypes) ->
                 Arrays.fill(operandTypes, CalciteFront.type(call.getTypeFactory(), Type.INET));
         own.put(
@@ -96,6 +105,8 @@ final class CalciteOperators implements SqlOperatorTable {
             String name = SqlNodes.name(call);
             if (List.of("CONTAINS", Times.DATE_TRUNC, OverBinder.LAG).contains(name))
                 call.setOperator(Objects.requireNonNull(own.get(name)));
+            if (SqlNodes.is(call, SqlKind.OVER) && SqlNodes.is(call.operand(0), SqlKind.FILTER))
+                throw SqlNodes.refuse(call, "with OVER, write CASE WHEN … THEN value END in place of FILTER");
             if (name.equals("%")) call.setOperator(Objects.requireNonNull(own.get("MOD")));
             if (SqlNodes.is(call, SqlKind.WITHIN_GROUP)) toQuantile(call);
             if (name.startsWith("PERCENTILE_"))

@@ -103,6 +103,8 @@ final class ExprBinder {
             case PLUS, MINUS, TIMES, DIVIDE, MOD -> Arithmetic.binary(call, operands(call));
             case EXTRACT -> Times.extract(time(call.operand(1)), call.operand(0));
             case TIMESTAMP_DIFF -> Times.between(unit(call), time(call.operand(1)), time(call.operand(2)));
+            case ITEM ->
+                TextArray.of(call.operand(0), this).element(Typing.to(Type.BIGINT, bind(call.operand(1)), call));
             case TRIM -> trim(call);
             case POSITION ->
                 Functions.call(new Functions.Signature(Op.POSITION, "ss", Type.BIGINT), operands(call), call);
@@ -123,6 +125,9 @@ final class ExprBinder {
             return Functions.call(builtIn, operands(call), call);
         if (name.equals(Times.DATE_TRUNC) && call.operandCount() == 2)
             return Times.truncate(bind(call.operand(0)), time(call.operand(1)), call);
+        if (name.equals(TextArray.CARDINALITY))
+            return TextArray.of(call.operand(0), this).cardinality();
+        if (name.equals(TextArray.FUNCTION)) throw SqlNodes.refuse(call, TextArray.USES);
         if (name.equals(JoinBinder.LONGEST_MATCH))
             throw SqlNodes.refuse(call, name + " must stand in a join's ON, alone or joined to the rest by AND");
         Functions.checkDeterministic(name, call);

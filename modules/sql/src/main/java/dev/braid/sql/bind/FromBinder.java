@@ -33,6 +33,9 @@ final class FromBinder {
     /** @param keepsOrder whether a single relation's order, and the columns that only it uses, are wanted */
     Scope bind(@Nullable SqlNode from, boolean keepsOrder) {
         if (from == null) return nothing();
+        if (TextArray.isUnnest(from)) return TextArray.unnest(names, nothing(), from);
+        if (from instanceof SqlJoin join && TextArray.isUnnest(join.getRight()))
+            return TextArray.join(names, bind(join.getLeft()), join);
         if (from instanceof SqlJoin join)
             return new JoinBinder(names, join, bind(join.getLeft()), bind(join.getRight())).bind();
         if (!SqlNodes.is(from, SqlKind.AS))

@@ -31,7 +31,8 @@ final class Functions {
     static final Map<String, Signature> BY_NAME = signatures();
 
     /** Functions with syntax or types of their own, which Calcite knows. */
-    private static final Set<String> SPECIAL = Set.of("NULLIF", "MOD", "TRIM", "POSITION", "DESCRIPTOR", "EXISTS");
+    private static final Set<String> SPECIAL = Set.of(
+            "NULLIF", "MOD", "TRIM", "POSITION", "DESCRIPTOR", "EXISTS", TextArray.FUNCTION, TextArray.CARDINALITY);
 
     private static final Set<String> NOT_DETERMINISTIC = Set.of(("RAND RANDOM RAND_INTEGER UUID NOW PROCTIME"
                     + " CURRENT_TIMESTAMP CURRENT_TIME CURRENT_DATE LOCALTIME LOCALTIMESTAMP CURRENT_WATERMARK"

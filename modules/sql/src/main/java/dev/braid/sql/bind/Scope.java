@@ -62,6 +62,14 @@ final class Scope {
         return both;
     }
 
+    /** With rows that have the same columns and more, and names for those. */
+    Scope widened(Rel wider, List<Name> added) {
+        var scope = new Scope(wider, Lists.concat(names, added));
+        scope.simpler.putAll(simpler);
+        scope.merged.addAll(merged);
+        return scope;
+    }
+
     Rel rel() {
         return rel;
     }

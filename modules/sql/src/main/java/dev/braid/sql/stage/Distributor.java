@@ -58,6 +58,8 @@ final class Distributor {
                         Map.of(),
                         null);
             case Rel.Calc calc -> calc(calc);
+            case Rel.Unnest(Rel input, int column, String separator) ->
+                place(input).then(new Operator.Unnest(0, column, separator), rel.width());
             case Rel.Span span -> span(place(span.input()), span.oldest(), span.newest());
             case Rel.Aggregate aggregate -> aggregate(aggregate);
             case Rel.Join join -> join(join);

@@ -69,6 +69,7 @@ final class Slicing {
         Operator operator = step.operator();
         boolean rowByRow = operator instanceof Operator.Filter
                 || operator instanceof Operator.Project
+                || operator instanceof Operator.Unnest
                 || operator instanceof Operator.Union
                 || operator instanceof Operator.Slide;
         if (rowByRow) return step.inputs().stream().allMatch(this::divideAnyhow);
@@ -172,7 +173,7 @@ final class Slicing {
             case Operator.Project project -> copied(project.columns().get(column));
             case Operator.Aggregate aggregate -> copied(aggregate.keys().get(column));
             case Operator.Merge merge -> merge.keys().get(column);
-            case Operator.Finish _ -> column < step.input().width() ? column : -1;
+            case Operator.Finish _, Operator.Unnest _ -> column < step.input().width() ? column : -1;
             case Operator.Latest latest -> latest.keys().contains(column) ? column : -1;
             case Operator.TopN top -> top.groups().contains(column) ? column : -1;
             case Operator.Sequence sequence -> sequence.groups().contains(column) ? column : -1;
