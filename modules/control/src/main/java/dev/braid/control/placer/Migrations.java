@@ -258,9 +258,10 @@ final class Migrations {
                 && twins.stream().noneMatch(twin -> isAhead(twin, report));
     }
 
+    /** One that has given nothing may itself be a replacement, whose history is beyond a cut. */
     private boolean awaitsInput(ReplicaId twin) {
         return view.report(twin) instanceof Replicas.Report report
-                && report.caughtUp()
+                && (report.caughtUp() || (report.digests().isEmpty() && !catchUps.isGaining(twin)))
                 && view.windowsBehind(twin, report.nextWindow()) > Lag.ON_TIME_WINDOWS;
     }
 
