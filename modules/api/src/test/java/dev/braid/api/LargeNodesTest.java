@@ -37,11 +37,9 @@ class LargeNodesTest {
 
     private final Map<Partition, Demand> demands = new HashMap<>();
     private final Map<NodeId, Double> loads = new HashMap<>();
-    private final Map<NodeId, Integer> cores = new HashMap<>();
     private ClusterState state = first();
 
     LargeNodesTest() {
-        state.topology().nodes().forEach(node -> cores.put(node.id(), 8));
         for (Replica replica : state.catalog().replicas())
             weigh(replica.partition(), replica.partition().zone().isEmpty() ? 0.01 : 0.06);
     }
@@ -108,7 +106,7 @@ class LargeNodesTest {
         Query query = state.newest("anomalies");
         var full = new Partition(query.id(), 1, "ams", 0, 1);
         demands.remove(full);
-        if (measured) demands.put(full, new Demand(0, 0.2, 0, 0));
+        if (measured) demands.put(full, new Demand(0, 2000, 0));
         Move split = new MovePlanner(facts(), 0).reslice(query, full, 2, "full", false);
         assertThat(split.joiners())
                 .extracting(joiner -> joiner.node())
@@ -153,11 +151,11 @@ class LargeNodesTest {
     }
 
     private void weigh(Partition slice, double weight) {
-        demands.put(slice, new Demand(weight / 2, 0, 0, 0));
+        demands.put(slice, new Demand(weight / 2, 0, 0));
     }
 
     private PlacementInput facts() {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of(), cores);
+        return Maps.facts(state, demands, loads, 8);
     }
 
     /** The direct queries stand for the final stages of those that share a job. */

@@ -1,14 +1,21 @@
 package dev.braid.api;
 
+import dev.braid.catalog.Partition;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.placement.Demand;
+import dev.braid.control.placement.PlacementInput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Made-up worlds: sites scattered over five continents. */
 final class Maps {
@@ -43,6 +50,21 @@ final class Maps {
     static Node node(String site, int number) {
         String name = site + "-" + number;
         return new Node(new NodeId(name), site, name + ":7001", name + ":8001");
+    }
+
+    /** Each node has a machine of its own, with a heap of 10 GB. */
+    static PlacementInput facts(
+            ClusterState state, Map<Partition, Demand> demands, Map<NodeId, Double> loads, int cores) {
+        return facts(
+                state,
+                demands,
+                node -> new PlacementInput.Host(loads.getOrDefault(node, 0.0), node.code(), cores, 10_000, false));
+    }
+
+    static PlacementInput facts(
+            ClusterState state, Map<Partition, Demand> demands, Function<NodeId, PlacementInput.Host> host) {
+        var hosts = state.topology().nodes().stream().map(Node::id).collect(Collectors.toMap(node -> node, host));
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, hosts);
     }
 
     static double oneWayMillis(Site one, Site other) {

@@ -11,15 +11,19 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.placement.Demand;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.replica.flow.Dataflow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,15 +64,7 @@ class PlacementTest {
         loads.put(new NodeId("europe1-3"), 0.3);
         loads.put(new NodeId("europe2-3"), 0.3);
         var its = new Partition(lighter.id(), 1, "europe", 0, 1);
-        var survey = new PlacementInput(
-                state,
-                (_, _) -> Double.NaN,
-                Map.of(),
-                Map.of(europe, work(0.5), its, work(0.3)),
-                loads,
-                Map.of(),
-                Map.of(),
-                Map.of());
+        var survey = Maps.facts(state, Map.of(europe, work(0.5), its, work(0.3)), loads, 1);
         Move unhindered = new MovePlanner(survey, 0).reslice(lighter, its, 2, "hot", true);
         var rebalancer = new MovePlanner(survey, 0);
         assertThat(rebalancer.reslice(query, europe, 2, "hot", true)).isNull();
@@ -84,8 +80,7 @@ class PlacementTest {
         loads.put(new NodeId("europe1-3"), 0.1);
         loads.put(new NodeId("europe2-3"), 0.1);
         var europe = new Partition(1, 1, "europe", 0, 1);
-        var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.2)), loads, Map.of(), Map.of(), Map.of());
+        var survey = Maps.facts(state, Map.of(europe, work(0.2)), loads, 1);
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 8, "hot", true);
         assertThat(split.partition().slices()).isEqualTo(2);
@@ -98,15 +93,7 @@ class PlacementTest {
         List<NodeId> old = state.replicasOf(europe).stream().map(Replica::node).toList();
         var loads = new HashMap<NodeId, Double>();
         state.topology().nodes().forEach(node -> loads.put(node.id(), old.contains(node.id()) ? 0.1 : 0.7));
-        var survey = new PlacementInput(
-                state,
-                (_, _) -> Double.NaN,
-                Map.of(),
-                Map.of(europe, new Demand(0, 0.23, 0, 0)),
-                loads,
-                Map.of(),
-                Map.of(),
-                Map.of());
+        var survey = Maps.facts(state, Map.of(europe, new Demand(0, 2300, 0)), loads, 1);
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 2, "full", false);
         assertThat(split.joiners()).hasSize(4).noneMatch(joiner -> old.contains(joiner.node()));
@@ -117,15 +104,7 @@ class PlacementTest {
     void andShareAHeapThatHasRoomRatherThanLeaveTheirRegion() {
         ClusterState state = first(Maps.topology(10, 3, 6), "stream:pings regional:q");
         var europe = new Partition(1, 1, "europe", 0, 1);
-        var survey = new PlacementInput(
-                state,
-                (_, _) -> Double.NaN,
-                Map.of(),
-                Map.of(europe, new Demand(0, 0.2, 0, 0)),
-                Map.of(),
-                Map.of(),
-                Map.of(),
-                Map.of());
+        var survey = Maps.facts(state, Map.of(europe, new Demand(0, 2000, 0)), Map.of(), 1);
         Move split =
                 new MovePlanner(survey, 0).reslice(state.catalog().queries().getFirst(), europe, 4, "full", false);
         assertThat(split.joiners())
@@ -140,8 +119,7 @@ class PlacementTest {
         var loads = new HashMap<NodeId, Double>();
         state.topology().nodes().forEach(node -> loads.put(node.id(), 0.7));
         state.replicasOf(europe).forEach(replica -> loads.put(replica.node(), 1.0));
-        var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, work(0.5)), loads, Map.of(), Map.of(), Map.of());
+        var survey = Maps.facts(state, Map.of(europe, work(0.5)), loads, 1);
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 4, "overloaded", false);
         assertThat(split.joiners()).hasSize(8);
@@ -184,13 +162,69 @@ class PlacementTest {
     }
 
     @Test
-    void stagesKeepOffMembersThatAlsoServeConsolesWhereOtherSitesAreNear() {
+    void aDeclaredPeakKeepsEveryReplicaOffMembersThatAlsoServeConsoles() {
         ClusterState state =
                 first(Maps.topology(120, 3, 12), Plans.LANTERNET, new ClusterFile.Peak(2e7, List.of("anomalies")));
         assertThat(state.catalog().replicas())
                 .filteredOn(replica -> replica.partition().slices() > 1)
-                .hasSize(80)
-                .noneMatch(replica -> state.topology().siteOf(replica.node()).consoles());
+                .hasSize(80);
+        assertThat(besideConsoles(state)).isZero();
+        assertThat(besideConsoles(improved(state, 0.1))).isZero();
+        Query query = state.newest("anomalies");
+        for (Site site : state.topology().sites())
+            if (site.consoles())
+                assertThat(new Dataflow(state.catalog(), site.nodes().getFirst().id())
+                                .finalStage(query)
+                                .standIns())
+                        .isNotEmpty()
+                        .allMatch(node -> state.topology().siteOf(node).consoles());
+    }
+
+    @Test
+    void withNoPeakFinalReplicasLeaveSuchMembersAsTheyFillAndReturnOnlyToClearRoom() {
+        ClusterState state = first(Maps.topology(60, 3, 5), Plans.LANTERNET);
+        assertThat(besideConsoles(improved(state, 0.5))).isEqualTo(15);
+        ClusterState relieved = improved(state, 0.62);
+        assertThat(besideConsoles(relieved)).isZero();
+        assertThat(besideConsoles(improved(relieved, 0.5))).isZero();
+        assertThat(besideConsoles(improved(relieved, 0.1))).isEqualTo(15);
+    }
+
+    @Test
+    void bothTwinsOfAGlobalSliceRunWhereTheLongestPathIsNearlyShortest() {
+        Topology topology = Maps.topology(120, 3, 12);
+        ClusterState state = first(topology, "stream:pings global:g", new ClusterFile.Peak(2e7, List.of("g")));
+        ToDoubleFunction<Site> longest = via -> farthest(via, topology.sites().stream())
+                + farthest(via, topology.sites().stream().filter(Site::consoles));
+        double shortest = topology.sites().stream().mapToDouble(longest).min().orElseThrow();
+        assertThat(state.catalog().placement().ofZone(1, 2, ""))
+                .hasSize(16)
+                .extracting(replica -> longest.applyAsDouble(topology.siteOf(replica.node())))
+                .allMatch(millis -> millis <= shortest + WORTH_AN_UNSHARED_NODE_MILLIS);
+    }
+
+    private static double farthest(Site from, Stream<Site> sites) {
+        return sites.mapToDouble(site -> Maps.oneWayMillis(from, site)).max().orElseThrow();
+    }
+
+    private static long besideConsoles(ClusterState state) {
+        return state.catalog().replicas().stream()
+                .filter(replica -> state.topology().siteOf(replica.node()).consoles())
+                .count();
+    }
+
+    /** After the moves for a gain, while console nodes are so busy and the rest idle. */
+    private static ClusterState improved(ClusterState state, double load) {
+        var loads = new HashMap<NodeId, Double>();
+        for (Site site : state.topology().sites())
+            if (site.consoles()) site.nodes().forEach(node -> loads.put(node.id(), load));
+        var facts = Maps.facts(state, Map.of(), loads, 1);
+        var draft = new Draft(state);
+        for (MovePlanner.Improvement improvement : new MovePlanner(facts, 0).improvements()) {
+            draft.begin(improvement.move());
+            draft.finish(improvement.move());
+        }
+        return draft.toState();
     }
 
     @ParameterizedTest
@@ -199,29 +233,29 @@ class PlacementTest {
         ClusterState state = first(Maps.topology(15, 3, 6), "stream:pings regional:q");
         var europe = new Partition(1, 1, "europe", 0, 1);
         var loads = Map.of(state.replicasOf(europe).getFirst().node(), 0.65);
-        var demands = Map.of(europe, new Demand(0.1, 0, megabytes, 0));
-        var survey =
-                new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), Map.of(), Map.of());
+        var demands = Map.of(europe, new Demand(0.1, megabytes, 0));
+        var survey = Maps.facts(state, demands, loads, 1);
         assertThat(new MovePlanner(survey, 0).improvements()).hasSize(moves ? 1 : 0);
     }
 
-    @Test
-    void noMoveForAGainGoesToAHeapThatIsTooSmall() {
+    @ParameterizedTest
+    @CsvSource({"1000, false, 1", "1, false, 0", "1000, true, 0"})
+    void noMoveForAGainGoesToAHeapThatIsTooSmallOrFull(double megabytes, boolean isOutOfHeap, int moves) {
         ClusterState state = first(Maps.topology(15, 3, 6), "stream:pings regional:q");
         var europe = new Partition(1, 1, "europe", 0, 1);
         List<NodeId> twins =
                 state.replicasOf(europe).stream().map(Replica::node).toList();
-        var heaps = new HashMap<NodeId, Long>();
-        state.topology().nodes().forEach(node -> heaps.put(node.id(), twins.contains(node.id()) ? 1L << 30 : 1 << 20));
-        var demands = Map.of(europe, new Demand(0.1, 0.001, 1, 0));
-        var loads = Map.of(twins.getFirst(), 0.65);
-        var survey =
-                new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), demands, loads, Map.of(), heaps, Map.of());
-        assertThat(new MovePlanner(survey, 0).improvements()).isEmpty();
+        var survey = Maps.facts(
+                state,
+                Map.of(europe, new Demand(0.1, 1, 0)),
+                node -> twins.contains(node)
+                        ? new PlacementInput.Host(node.equals(twins.getFirst()) ? 0.65 : 0, node.code(), 1, 1000, false)
+                        : new PlacementInput.Host(0, node.code(), 1, megabytes, isOutOfHeap));
+        assertThat(new MovePlanner(survey, 0).improvements()).hasSize(moves);
     }
 
     private static Demand work(double cores) {
-        return new Demand(cores, 0, 0, 0);
+        return new Demand(cores, 0, 0);
     }
 
     private static ClusterState first(Topology topology, String sql) {

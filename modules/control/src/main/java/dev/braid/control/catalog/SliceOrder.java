@@ -42,6 +42,18 @@ public record SliceOrder(String query, int stage, @Nullable String zone, int sli
         return orders;
     }
 
+    /** The load that the orders for a region's stages prepare for, in rows a second at each of its trios. */
+    public static double rowsPerTrio(ClusterState state, String region) {
+        int slices = state.sliceOrders().stream()
+                .filter(order -> region.equals(order.zone()))
+                .mapToInt(SliceOrder::slices)
+                .reduce(0, Math::max);
+        long trios = state.topology().trios().stream()
+                .filter(trio -> state.topology().site(trio.site()).region().equals(region))
+                .count();
+        return slices * ROWS_PER_SLICE / (double) Math.max(1, trios);
+    }
+
     public boolean covers(int otherStage, String otherZone) {
         return stage == otherStage && (zone == null || zone.equals(otherZone));
     }

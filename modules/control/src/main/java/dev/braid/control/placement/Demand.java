@@ -6,8 +6,8 @@ package dev.braid.control.placement;
  * @param cores its seconds of work in a second
  * @param inputMegabytes in a second
  */
-public record Demand(double cores, double heapShare, double stateMegabytes, double inputMegabytes) {
-    static final Demand NONE = new Demand(0, 0, 0, 0);
+public record Demand(double cores, double stateMegabytes, double inputMegabytes) {
+    static final Demand NONE = new Demand(0, 0, 0);
 
     /** Stages may have half of a core, and half of a heap. */
     static final double CAPACITY = 0.5;
@@ -16,7 +16,6 @@ public record Demand(double cores, double heapShare, double stateMegabytes, doub
     public Demand withTwin(Demand twin) {
         return new Demand(
                 Math.min(cores, twin.cores),
-                Math.max(heapShare, twin.heapShare),
                 Math.max(stateMegabytes, twin.stateMegabytes),
                 Math.max(inputMegabytes, twin.inputMegabytes));
     }
@@ -24,13 +23,7 @@ public record Demand(double cores, double heapShare, double stateMegabytes, doub
     Demand plus(double share, Demand other) {
         return new Demand(
                 cores + share * other.cores,
-                heapShare + share * other.heapShare,
                 stateMegabytes + share * other.stateMegabytes,
                 inputMegabytes + share * other.inputMegabytes);
-    }
-
-    /** How much it takes of what a one-core node has for stages. */
-    double weight() {
-        return Math.min(1, Math.max(cores, heapShare) / CAPACITY);
     }
 }

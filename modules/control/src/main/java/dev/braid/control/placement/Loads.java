@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.operators.plan.Stage;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,12 @@ final class Loads {
     private static final double PER_TRIO_WITH_CONSOLES = 0.25;
     /** Measured ingest counts in whole steps, so that its noise moves nothing. */
     private static final double INGEST_STEP = 0.2;
+
+    /** The load of ingest and consoles from which a member takes no replica, and that from which it gives up those that it has. */
+    private static final double TIGHT_TO_JOIN = 0.4, TIGHT_TO_STAY = 0.6;
+
+    /** The mean over a region's trios at which those with consoles are tight, since some sites get twice the mean. */
+    private static final double TIGHT_ROWS_PER_CORE = 50_000;
 
     /** The placer's work grows with the cluster. In a small one, a takeover is no reason to move anything. */
     private static final double PLACER_PER_NODE = 0.0005;
@@ -76,12 +83,15 @@ final class Loads {
     private final Map<NodeId, Double> crowding = new HashMap<>();
 
     /** By what the node reported, ingest and all, and by the replicas that have come or gone since. */
-    private final Map<NodeId, Double> busy;
+    private final Map<NodeId, Double> busy = new HashMap<>();
+
+    /** What ingest and consoles take of the nodes that do both, now or at the declared peak. */
+    private final Map<NodeId, Double> consoleMembers = new HashMap<>();
 
     Loads(PlacementInput facts) {
         this.facts = facts;
         demands = new HashMap<>(facts.demands());
-        busy = new HashMap<>(facts.loads());
+        facts.hosts().forEach((node, host) -> busy.put(node, host.load()));
         Topology topology = facts.state().topology();
         for (String region : topology.regions())
             streamsOfAFinal.put(region, 2 * topology.regions().size());
@@ -91,13 +101,17 @@ final class Loads {
         for (Replica replica : facts.state().catalog().replicas())
             if (replica.serving()) discount(replica.node(), replica.partition());
         for (Site site : topology.sites()) {
-            double guess = site.trios().size() > 1
-                    ? PER_TRIO_OF_SEVERAL
-                    : site.consoles() && hasSitesWithoutConsoles(topology, site.region())
-                            ? PER_TRIO_WITH_CONSOLES
-                            : PER_TRIO;
+            boolean spared = site.consoles() && hasSitesWithoutConsoles(topology, site.region());
+            double guess = site.trios().size() > 1 ? PER_TRIO_OF_SEVERAL : spared ? PER_TRIO_WITH_CONSOLES : PER_TRIO;
+            double rows = spared ? SliceOrder.rowsPerTrio(facts.state(), site.region()) : 0;
             for (Trio trio : site.trios())
-                for (NodeId member : trio.members()) crowding.merge(member, guess, Double::sum);
+                for (NodeId member : trio.members()) {
+                    crowding.merge(member, guess, Double::sum);
+                    if (!spared) continue;
+                    boolean declared =
+                            rows >= TIGHT_ROWS_PER_CORE * facts.host(member).cores();
+                    consoleMembers.put(member, declared ? 1 : busy.getOrDefault(member, 0.0));
+                }
         }
         // What is left of a trio member's load without its replicas is ingest, which a stage there would slow.
         crowding.replaceAll((member, guess) ->
@@ -123,13 +137,25 @@ final class Loads {
     }
 
     /** Gives a new slice its share of what the old ones that have its keys need. One with nothing to measure has outgrown its node. */
-    void expect(Partition slice, List<Partition> olds) {
+    void expect(Partition slice, List<Partition> olds, List<NodeId> oldNodes) {
+        double heap = oldNodes.stream()
+                .mapToDouble(node -> facts.host(node).heapMegabytes())
+                .min()
+                .orElse(0);
         Demand sum = Demand.NONE;
         for (Partition old : olds)
             sum = sum.plus(
                     Math.min(1, (double) old.slices() / slice.slices()),
-                    demands.getOrDefault(old, new Demand(0, Demand.CAPACITY, 0, 0)));
+                    demands.getOrDefault(old, new Demand(0, Demand.CAPACITY * heap, 0)));
         demands.put(slice, sum);
+    }
+
+    /** For a slice that is paused, and has been taken out. It needs more than it held then, and as much as the others of its zone. */
+    void expectMoreThan(long heldBytes, Partition slice, List<Partition> zone) {
+        double megabytes = zone.stream()
+                .mapToDouble(other -> demandOf(other).stateMegabytes())
+                .reduce(1.25e-6 * (double) heldBytes, Math::max);
+        demands.put(slice, new Demand(demandOf(slice).cores(), megabytes, 0));
     }
 
     Demand demandOf(Partition partition) {
@@ -140,14 +166,19 @@ final class Loads {
         streams.merge(node, streamsOf(node, query, partition), Integer::sum);
         crowding.merge(node, shareOf(node, query, partition), Double::sum);
         busy.merge(node, busyOf(node, partition), Double::sum);
-        heapsUsed.merge(node, heapShareOf(partition), Double::sum);
+        heapsUsed.merge(node, heapShareOf(node, partition), Double::sum);
     }
 
     void remove(NodeId node, Query query, Partition partition) {
         streams.merge(node, -streamsOf(node, query, partition), Integer::sum);
         crowding.merge(node, -shareOf(node, query, partition), Double::sum);
-        heapsUsed.merge(node, -heapShareOf(partition), Double::sum);
+        heapsUsed.merge(node, -heapShareOf(node, partition), Double::sum);
         discount(node, partition);
+    }
+
+    /** Whether its ingest and consoles leave a node little room. A replica's packets count as theirs, hence the two limits. */
+    boolean isTight(NodeId node, boolean hasTheReplica) {
+        return consoleMembers.getOrDefault(node, 0.0) >= (hasTheReplica ? TIGHT_TO_STAY : TIGHT_TO_JOIN);
     }
 
     boolean hasRoom(NodeId node, Partition partition) {
@@ -156,9 +187,9 @@ final class Loads {
 
     /** Whether it has room, or would keep a whole core idle, or would be no busier than each of some others is now. */
     boolean hasACore(NodeId node, Partition partition, List<NodeId> others) {
-        double idleCore = Math.min(1 - 1.0 / facts.coresOf(node), PlacementInput.OVERLOADED);
+        double idleCore = Math.min(1 - 1.0 / facts.host(node).cores(), PlacementInput.OVERLOADED);
         double theirs = others.stream()
-                .mapToDouble(other -> facts.loads().getOrDefault(other, 0.0))
+                .mapToDouble(other -> facts.host(other).load())
                 .min()
                 .orElse(0);
         return staysBelow(Math.clamp(Math.max(idleCore, theirs), ROOMY, FULL), node, partition);
@@ -176,33 +207,34 @@ final class Loads {
 
     /** How many slices like this a node can run at once. Those with much state each want a heap of their own. */
     int slicesAtOnce(NodeId node, Query query, Partition slice) {
-        return stateWeightOf(query, slice) < SMALL_STATE
-                ? Math.max(1, (int) (Demand.CAPACITY * facts.coresOf(node)))
+        return stateWeightOf(node, query, slice) < SMALL_STATE
+                ? Math.max(1, (int) (Demand.CAPACITY * facts.host(node).cores()))
                 : 1;
     }
 
     /** While a zone is sliced anew, its old slices still hold their state too. */
     boolean hasHeap(NodeId node, Partition partition) {
         double used = heapsUsed.getOrDefault(node, 0.0);
-        double share = heapShareOf(partition);
-        // The share was measured in another heap, which may be far larger.
-        double heapMegabytes = (double) facts.heapBytes().getOrDefault(node, Long.MAX_VALUE) / 1e6;
-        if (demandOf(partition).stateMegabytes() > Demand.CAPACITY * heapMegabytes) return false;
-        return share == 0 || used < EMPTY_SHARE_OF_HEAP || used + share <= ROOMY_SHARE_OF_HEAP;
+        double share = heapShareOf(node, partition);
+        return share == 0
+                || (used < EMPTY_SHARE_OF_HEAP ? share <= Demand.CAPACITY : used + share <= ROOMY_SHARE_OF_HEAP);
+    }
+
+    boolean isOutOfHeap(NodeId node) {
+        return facts.host(node).isOutOfHeap();
     }
 
     boolean isNoBusier(NodeId node, NodeId than) {
-        return facts.loads().getOrDefault(node, 0.0)
-                <= facts.loads().getOrDefault(than, 0.0) + PlacementInput.LOAD_NOISE;
+        return facts.host(node).load() <= facts.host(than).load() + PlacementInput.LOAD_NOISE;
     }
 
     /** The {@code fellows} are replicas like this one on the node, which it is no worse for being with. */
     double costMillis(NodeId node, Query query, Partition partition, int fellows) {
-        double weight = weightOf(query, partition);
+        double weight = weightOf(node, query, partition);
         double share = shareOf(node, query, partition);
         double load = Math.max(0, crowding.getOrDefault(node, 0.0) - fellows * share);
         // On a node that is full, a stage waits as long as it works, however many cores there are.
-        double excess = facts.coresOf(node)
+        double excess = facts.host(node).cores()
                 * Math.max(
                         load + share - 1,
                         (busy.getOrDefault(node, 0.0) + busyOf(node, partition) - PlacementInput.OVERLOADED)
@@ -213,30 +245,31 @@ final class Loads {
         return SHARING_MILLIS * load * share
                 + MILLIS_PER_EXCESS_STREAM * excessStreams
                 + OVERFULL_MILLIS * (hasHeap(node, partition) ? Math.clamp(excess, 0, weight) : weight)
-                + (hasHeap(node, partition) ? 0 : MILLIS_PER_HEAP_LACKED * heapShareOf(partition))
+                + (hasHeap(node, partition) ? 0 : MILLIS_PER_HEAP_LACKED * heapShareOf(node, partition))
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)
                 + FAILURE_MILLIS * Math.max(0, failures - 1);
     }
 
     /** How much of this node a replica takes. More cores make its work lighter, but not its state. */
     private double shareOf(NodeId node, Query query, Partition partition) {
-        double weight = weightOf(query, partition);
-        return Math.clamp(stateWeightOf(query, partition), weight / facts.coresOf(node), weight);
+        double weight = weightOf(node, query, partition);
+        return Math.clamp(
+                stateWeightOf(node, query, partition), weight / facts.host(node).cores(), weight);
     }
 
     /** A state that has not been measured may be large: it is new, or has outgrown its heap. */
-    private double stateWeightOf(Query query, Partition partition) {
-        if (demands.containsKey(partition)) return heapShareOf(partition) / Demand.CAPACITY;
-        return weightOf(query, partition);
+    private double stateWeightOf(NodeId node, Query query, Partition partition) {
+        if (demands.containsKey(partition)) return heapShareOf(node, partition) / Demand.CAPACITY;
+        return weightOf(node, query, partition);
     }
 
     /** A guess from the plan, until the measured weight exceeds it. */
-    private double weightOf(Query query, Partition partition) {
+    private double weightOf(NodeId node, Query query, Partition partition) {
         Stage stage = query.plan().stages().get(partition.stage());
         double guess = stage.scope() == Stage.Scope.FINAL
                 ? FINAL_STAGE
                 : stage.historyWindows() > 0 ? STATEFUL_STAGE : STATELESS_STAGE;
-        return demands.get(partition) instanceof Demand demand ? Math.max(guess / 2, demand.weight()) : guess;
+        return demands.containsKey(partition) ? Math.max(guess / 2, measuredWeightOf(node, partition)) : guess;
     }
 
     private int streamsOf(NodeId node, Query query, Partition partition) {
@@ -246,11 +279,18 @@ final class Loads {
                 : 0;
     }
 
-    private double heapShareOf(Partition partition) {
-        return demandOf(partition).heapShare();
+    private double heapShareOf(NodeId node, Partition partition) {
+        return demandOf(partition).stateMegabytes() / facts.host(node).heapMegabytes();
+    }
+
+    /** How much it takes of what one core and this heap have for stages. */
+    private double measuredWeightOf(NodeId node, Partition partition) {
+        return Math.min(1, Math.max(demandOf(partition).cores(), heapShareOf(node, partition)) / Demand.CAPACITY);
     }
 
     private double busyOf(NodeId node, Partition partition) {
-        return Demand.CAPACITY * demandOf(partition).weight() / facts.coresOf(node);
+        return Demand.CAPACITY
+                * measuredWeightOf(node, partition)
+                / facts.host(node).cores();
     }
 }

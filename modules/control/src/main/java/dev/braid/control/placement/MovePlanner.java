@@ -115,34 +115,38 @@ public final class MovePlanner {
                                 < 2);
     }
 
-    /** Moves replicas that are paused for memory, each to one of the given nodes. No node gets two, nor a slot two moves. */
-    public List<Move> rehousings(Map<ReplicaId, Set<NodeId>> roomy) {
+    /** Moves replicas that are paused for memory, given what they held, to heaps with room. No slot gets two moves. */
+    public List<Move> rehousings(Map<ReplicaId, Long> heldBytes) {
         var moves = new ArrayList<Move>();
-        var taken = new HashSet<NodeId>();
-        for (Query query : running)
-            roomy.forEach((copy, nodes) -> {
-                if (copy.partition().query() != query.id()) return;
-                for (Slot slot : layout.slotsOf(query, copy.partition())) {
-                    if (!isSettled(slot) || !layout.nodesIn(slot).contains(copy.node())) continue;
-                    List<NodeId> present = layout.takeOut(slot);
-                    var kept = new ArrayList<>(present);
-                    kept.remove(copy.node());
-                    List<NodeId> chosen = new NodeChooser(layout, slot, present)
-                            .choose(
-                                    kept,
-                                    node -> nodes.contains(node) && !present.contains(node) && !taken.contains(node))
-                            .nodes();
-                    boolean found = chosen.size() == present.size();
-                    if (found) taken.addAll(chosen);
-                    settle(
-                                    slot,
-                                    present,
-                                    found ? chosen : present,
-                                    Move.Cause.IMPROVEMENT,
-                                    copy.node() + " has no room for it")
-                            .ifPresent(moves::add);
-                }
-            });
+        Loads loads = layout.loads();
+        heldBytes.forEach((copy, bytes) -> {
+            Partition slice = copy.partition();
+            if (!(facts.state().findQuery(slice.query()) instanceof Query query)) return;
+            for (Slot slot : layout.slotsOf(query, slice)) {
+                if (!isSettled(slot) || !layout.nodesIn(slot).contains(copy.node())) continue;
+                List<NodeId> present = layout.takeOut(slot);
+                loads.expectMoreThan(bytes, slice, layout.slicesOf(slice.query(), slice.stage(), slice.zone()));
+                var kept = new ArrayList<>(present);
+                kept.remove(copy.node());
+                // What a joiner will hold is only a guess, so no node gets two.
+                List<NodeId> chosen = new NodeChooser(layout, slot, present)
+                        .choose(
+                                kept,
+                                node -> !present.contains(node)
+                                        && loads.hasHeap(node, slice)
+                                        && !loads.isOutOfHeap(node)
+                                        && joining.stream().map(ReplicaId::node).noneMatch(node::equals))
+                        .nodes();
+                String reason = copy.node() + " has no room for it";
+                settle(
+                                slot,
+                                present,
+                                chosen.size() == present.size() ? chosen : present,
+                                Move.Cause.IMPROVEMENT,
+                                reason)
+                        .ifPresent(moves::add);
+            }
+        });
         return moves;
     }
 
@@ -151,9 +155,7 @@ public final class MovePlanner {
         var moves = new ArrayList<Move>();
         for (Query query : running)
             for (Slot slot : layout.slotsOf(query)) {
-                if (!query.isOpen()
-                        || !isSettled(slot)
-                        || facts.state().moves().stream().anyMatch(move -> move.reslices(slot.partition()))) continue;
+                if (!query.isOpen() || !isSettled(slot)) continue;
                 List<NodeId> present = layout.takeOut(slot);
                 settle(
                                 slot,
@@ -170,7 +172,8 @@ public final class MovePlanner {
         List<NodeId> present = layout.nodesIn(slot);
         return !isBusy(slot)
                 && present.size() >= slot.copies()
-                && present.stream().allMatch(layout::isUsable);
+                && present.stream().allMatch(layout::isUsable)
+                && facts.state().moves().stream().noneMatch(move -> move.reslices(slot.partition()));
     }
 
     /** Moves that would cut the cost of a slot by enough to matter. */
@@ -234,7 +237,7 @@ public final class MovePlanner {
                 olds.stream().flatMap(old -> layout.nodesOf(old).stream()).toList();
         for (KeyRange range : keys.range().split(parts)) {
             Partition partition = keys.with(range);
-            layout.loads().expect(partition, olds);
+            layout.loads().expect(partition, olds, oldNodes);
             Slot slot = layout.slotsOf(query, partition).getFirst();
             var chooser = new NodeChooser(layout, slot, List.of());
             List<NodeId> chosen = (needsRoom ? chooser.chooseToRelieve(oldNodes) : chooser.choose(List.of())).nodes();

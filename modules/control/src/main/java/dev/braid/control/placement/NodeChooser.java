@@ -43,6 +43,10 @@ final class NodeChooser {
     private static final int MOST_TRIED_AT_A_SITE = 4;
 
     private static final double AWAY_FROM_CONSOLES = 30;
+
+    /** A member that fills delays its trio's seals, and so every query. That is worth a hop. */
+    private static final double ON_A_TIGHT_NODE = 3 * AWAY_FROM_CONSOLES;
+
     private static final double TWINS_IN_ONE_REGION = 15;
 
     /** A site that holds both twins does so on two machines if it has them. */
@@ -92,6 +96,7 @@ final class NodeChooser {
     private final Map<String, String> starvingPairs;
     private final WeakPoints weakPoints;
     private final BusyInput busyInput;
+    private final boolean needsBothTwins;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
@@ -106,6 +111,8 @@ final class NodeChooser {
         starvingPairs = layout.starvingPairs(slot);
         weakPoints = new WeakPoints(layout, slot);
         busyInput = layout.busyInputOf(slot);
+        needsBothTwins =
+                slot.stage().scope() == Stage.Scope.GLOBAL && slot.partition().slices() > 1;
     }
 
     /** Nodes for a slot that has been taken out, with fewer {@link WeakPoints} than its present ones, or else those. */
@@ -153,7 +160,10 @@ final class NodeChooser {
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
         Choice choice = choose(
                 kept,
-                node -> present.contains(node) || (fits.test(node) && slicesOnItsCore(node) < MOST_SLICES_ON_A_CORE));
+                node -> present.contains(node)
+                        || (fits.test(node)
+                                && !layout.loads().isOutOfHeap(node)
+                                && slicesOnItsCore(node) < MOST_SLICES_ON_A_CORE));
         return abroad(choice) > 0 && abroad(choice) > abroad(choose(kept))
                 ? new Choice(kept, Double.MAX_VALUE)
                 : choice;
@@ -262,6 +272,7 @@ final class NodeChooser {
         int fellows = fellowFinals.getOrDefault(node, 0);
         return layout.loads().costMillis(node, slot.query(), slot.partition(), fellows)
                 + (layout.loads().wouldFill(node, slot.partition()) ? ON_A_FULL_NODE : 0)
+                + (layout.loads().isTight(node, present.contains(node)) ? ON_A_TIGHT_NODE : 0)
                 + (fellows > 0 ? BESIDE_ITS_JOBS_FINALS : 0)
                 + (busyInput.makers().contains(node) ? BESIDE_ITS_INPUT : 0)
                 + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0)
@@ -309,8 +320,10 @@ final class NodeChooser {
             worstAfterFailure = Math.max(worstAfterFailure, Math.max(a, b));
             sumHealthy += healthy;
         }
-        return WORST_HEALTHY * worstHealthy
-                + WORST_AFTER_FAILURE * worstAfterFailure
+        // Half of a global slice's large frame comes from each twin, so each pays for the longest path.
+        return (needsBothTwins
+                        ? 2 * worstAfterFailure
+                        : WORST_HEALTHY * worstHealthy + WORST_AFTER_FAILURE * worstAfterFailure)
                 + MEAN_HEALTHY * sumHealthy / slot.consoles().length
                 + one.ownMillis()
                 + other.ownMillis()

@@ -11,20 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conditions nodes that are not listed are sound
  * @param demands what each partition needs, where known
- * @param loads how busy each node is, from 0 to 1, where known
- * @param machines a number that is equal for the nodes on one machine, where known
- * @param heapBytes each node's, where known
- * @param cores how many each node has to itself, where known
+ * @param hosts what each node has reported of itself
  */
 public record PlacementInput(
         ClusterState state,
         Delays.Measured delays,
         Map<NodeId, Condition> conditions,
         Map<Partition, Demand> demands,
-        Map<NodeId, Double> loads,
-        Map<NodeId, Long> machines,
-        Map<NodeId, Long> heapBytes,
-        Map<NodeId, Integer> cores) {
+        Map<NodeId, Host> hosts) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
 
@@ -51,22 +45,27 @@ public record PlacementInput(
         static final Condition SOUND = new Condition(true, false, null, false, false, 0);
     }
 
+    /**
+     * @param load how busy it is, from 0 to 1
+     * @param machine equal for the nodes on one machine
+     * @param cores how many it has to itself
+     * @param isOutOfHeap whether it has paused something for memory, and so is fuller than its states say
+     */
+    public record Host(double load, long machine, int cores, double heapMegabytes, boolean isOutOfHeap) {
+        static final Host UNKNOWN = new Host(0, -1, 1, 10_000, false);
+    }
+
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, demands, loads, machines, heapBytes, cores);
+        return new PlacementInput(other, delays, conditions, demands, hosts);
     }
 
-    boolean shareAMachine(NodeId one, NodeId other) {
-        return machines.containsKey(one) && machines.get(one).equals(machines.get(other));
-    }
-
-    int coresOf(NodeId node) {
-        return cores.getOrDefault(node, 1);
+    Host host(NodeId node) {
+        return hosts.getOrDefault(node, Host.UNKNOWN);
     }
 
     Condition condition(NodeId node) {

@@ -51,11 +51,10 @@ final class Slots {
         }
         consoles = consoleSites.isEmpty() ? new int[] {0} : farApart(delays);
         int count = consoleSites.cardinality();
-        if (count > MOST_CONSOLE_SITES) finalGroups = aroundLostSites(byRegion());
-        else finalGroups = count < 2 ? List.of() : aroundLostSites(singly(withStandbys()));
+        if (count > MOST_CONSOLE_SITES) finalGroups = groups(byRegion());
+        else finalGroups = count < 2 ? List.of() : groups(singly(withStandbys()));
         boolean enough = count == 0 || count > MOST_CONSOLE_SITES || staying.cardinality() < SPREAD_SITES;
-        spreadGroups =
-                enough ? finalGroups : aroundLostSites(singly(spread(count < 2 ? consoleSites : withStandbys())));
+        spreadGroups = enough ? finalGroups : groups(singly(spread(count < 2 ? consoleSites : withStandbys())));
     }
 
     /** The console sites that stand for them all. */
@@ -78,11 +77,31 @@ final class Slots {
                 .toList();
     }
 
-    /** A slot whose sites are lost also takes in the nearest that has no final replica. The other slots stay as they are. */
-    private List<Group> aroundLostSites(List<BitSet> wanted) {
+    /** Each console site's slot also takes in a neighbour, where its replica can run if the site has no room. */
+    private List<Group> groups(List<BitSet> wanted) {
         if (live.cardinality() < 2) return List.of();
         var spare = (BitSet) everywhere.clone();
         wanted.forEach(spare::andNot);
+        var neighbours = (BitSet) spare.clone();
+        List<Group> groups = aroundLostSites(wanted, spare);
+        for (Group group : groups)
+            for (int site : group.sites().stream().filter(consoleSites::get).toArray()) {
+                var near = (BitSet) neighbours.clone();
+                neighbours.stream()
+                        .filter(other -> !sites.get(other)
+                                .region()
+                                .equals(sites.get(site).region()))
+                        .forEach(near::clear);
+                if (near.isEmpty()) continue;
+                int neighbour = nearestOther(site, near);
+                neighbours.clear(neighbour);
+                if (spare.get(neighbour)) group.sites().set(neighbour);
+            }
+        return groups;
+    }
+
+    /** A slot whose sites are lost takes the nearest spare one. The other slots stay as they are. */
+    private List<Group> aroundLostSites(List<BitSet> wanted, BitSet spare) {
         var groups = new ArrayList<Group>();
         for (BitSet group : wanted) {
             if (group.intersects(live) || !spare.intersects(live)) {

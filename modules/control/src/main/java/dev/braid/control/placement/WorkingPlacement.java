@@ -131,16 +131,11 @@ public final class WorkingPlacement {
                     .filter(slot -> nodesOf(slot.partition()).isEmpty())
                     .toList();
             // The second pass sees where the later stages went.
-            for (int pass = 0; pass < 2; pass++)
-                for (Slot slot : empty) {
-                    List<NodeId> present = takeOut(slot);
-                    List<NodeId> chosen = new NodeChooser(this, slot, present)
-                            .choose(List.of())
-                            .nodes();
-                    add(query, slot.partition(), withLastResort(slot, present, chosen));
-                }
+            for (int pass = 0; pass < 2; pass++) empty.forEach(this::choose);
             placed.addAll(empty);
         }
+        // Slices are heavy, and keep off the nodes that later queries' final replicas have filled.
+        placed.stream().filter(slot -> slot.partition().slices() > 1).forEach(this::choose);
         // A shared job was placed before its final stages. Each change lowers the count of weak points, so this ends.
         for (boolean changed = true; changed; ) {
             changed = false;
@@ -155,6 +150,13 @@ public final class WorkingPlacement {
         for (Slot slot : placed)
             for (NodeId node : nodesIn(slot)) replicas.add(new Replica(slot.partition(), node, true));
         return replicas;
+    }
+
+    private void choose(Slot slot) {
+        List<NodeId> present = takeOut(slot);
+        List<NodeId> chosen =
+                new NodeChooser(this, slot, present).choose(List.of()).nodes();
+        add(slot.query(), slot.partition(), withLastResort(slot, present, chosen));
     }
 
     /** The delay from a window's sealing to the worst console, by the network alone. */
@@ -434,7 +436,8 @@ public final class WorkingPlacement {
     }
 
     boolean shareAMachine(NodeId one, NodeId other) {
-        return facts.shareAMachine(one, other);
+        return facts.hosts().containsKey(one)
+                && facts.host(one).machine() == facts.host(other).machine();
     }
 
     boolean hasOneSite() {

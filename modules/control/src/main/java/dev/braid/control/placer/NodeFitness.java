@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.FailureScore;
+import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.Incidents;
@@ -15,6 +16,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.Demand;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import java.util.Collections;
 import java.util.Comparator;
@@ -147,33 +149,29 @@ public final class NodeFitness {
         ClusterState state = store.state();
         var demands = new HashMap<Partition, Demand>();
         for (Replica replica : state.catalog().replicas()) {
-            NodeReport node = view.report(replica.node());
-            Replicas.Report report = node == null ? null : node.replica(replica.partition());
-            if (node == null || report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
+            Replicas.Report report = view.report(ReplicaId.of(replica));
+            if (report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
             var demand = new Demand(
                     (double) report.workNanosPerWindow() / 1e9,
-                    (double) report.stateBytes() / (double) node.heapBytes(),
                     (double) report.stateBytes() / 1e6,
                     (double) report.inputBytesPerWindow() / 1e6);
             demands.merge(replica.partition(), demand, Demand::withTwin);
         }
-        var loads = new HashMap<NodeId, Double>();
-        var machines = new HashMap<NodeId, Long>();
-        var heaps = new HashMap<NodeId, Long>();
-        for (Node node : state.topology().nodes()) {
-            if (view.lastReport(node.id()) instanceof NodeReport report) heaps.put(node.id(), report.heapBytes());
-            loads.put(node.id(), view.load(node.id()));
-            machines.put(node.id(), view.machineOf(node.id()));
-        }
-        return new PlacementInput(
-                state,
-                view.links().snapshot(),
-                conditions(),
-                demands,
-                loads,
-                machines,
-                heaps,
-                view.cores(state.topology()));
+        var hosts = new HashMap<NodeId, PlacementInput.Host>();
+        Map<NodeId, Integer> cores = view.cores(state.topology());
+        for (Node node : state.topology().nodes())
+            if (view.lastReport(node.id()) instanceof NodeReport report)
+                hosts.put(
+                        node.id(),
+                        new PlacementInput.Host(
+                                view.load(node.id()),
+                                view.machineOf(node.id()),
+                                cores.getOrDefault(node.id(), 1),
+                                (double) report.heapBytes() / 1e6,
+                                report.replicas().stream()
+                                        .anyMatch(replica -> replica.failure() instanceof Failure failure
+                                                && failure.kind() == Failure.Kind.SHORT_OF_MEMORY)));
+        return new PlacementInput(state, view.links().snapshot(), conditions(), demands, hosts);
     }
 
     /** The failures worth remembering, worst first. */

@@ -21,9 +21,9 @@ import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Reconciler {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
     private static final long REVIEW_NANOS = Seconds.nanos(10);
-    private static final long RETRY_NANOS = Seconds.nanos(5);
+    private static final long RETRY_NANOS = Seconds.nanos(5), REHOUSING_NANOS = Seconds.nanos(15);
     private static final int MOST_DOUBLINGS = 4;
 
     private record Needed(Move move, Need need) {}
@@ -47,7 +47,6 @@ final class Reconciler {
             List<Move> reinforcements,
             List<ReplicaId> surplus) {}
 
-    /** For a zone whose resize found no room or was given up. */
     private record Backoff(int failures, long untilNanos) {}
 
     private final Loop loop;
@@ -57,10 +56,15 @@ final class Reconciler {
     private final Incidents incidents;
     private final Sizing sizing;
     private final Rebalancer rebalancer;
-    private final Rehousing rehousing;
 
     private final Runnable planned;
+
+    /** For zones whose resize found no room or was given up. */
     private final Map<StageZone, Backoff> backoffs = new HashMap<>();
+
+    /** What a replica held when it was paused is only the least that it needs, so a move for memory may be in vain. */
+    private final Map<Partition, Backoff> rehoused = new HashMap<>();
+
     private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
     private long reviewedVersion;
     private List<Replica> reviewedReplicas = List.of();
@@ -84,8 +88,6 @@ final class Reconciler {
         this.sizing = sizing;
         this.planned = planned;
         rebalancer = new Rebalancer(loop, faults, view, fitness, incidents, planned);
-        rehousing = new Rehousing(loop, view, sizing);
-
         reviewedNanos = loop.nanos();
     }
 
@@ -96,7 +98,9 @@ final class Reconciler {
         backoffs.keySet().removeIf(zone -> state.findQuery(zone.query()) == null);
         List<Sizing.Resize> resizes = affordableResizes(state);
         Map<NodeId, PlacementInput.Condition> conditions = fitness.conditions();
-        Map<ReplicaId, Set<NodeId>> crowded = incidents.isStorm() ? Map.of() : rehousing.due(state);
+        rehoused.values().removeIf(last -> loop.nanos() - last.untilNanos() > REHOUSING_NANOS << MOST_DOUBLINGS);
+        var crowded = new LinkedHashMap<>(sizing.crowdedOut());
+        crowded.keySet().removeIf(copy -> incidents.isStorm() || isWaiting(rehoused.get(copy.partition())));
         if (resizes.isEmpty()
                 && crowded.isEmpty()
                 && loop.nanos() - reviewedNanos < REVIEW_NANOS
@@ -115,14 +119,10 @@ final class Reconciler {
                 () -> plan(facts, now, resizes, crowded),
                 done -> {
                     planning = false;
-                    crowded.keySet().stream()
-                            .map(ReplicaId::partition)
-                            .distinct()
-                            .forEach(rehousing::tried);
                     for (Sizing.Resize resize : resizes)
                         if (done.resizes().stream()
                                 .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.keys())))
-                            backOff(resize.keys(), 1);
+                            backoffs.put(StageZone.of(resize.keys()), after(1, RETRY_NANOS));
                     plan = done;
                     planned.run();
                 },
@@ -140,7 +140,11 @@ final class Reconciler {
             for (Move move : ready.repairs())
                 if (move.cause() == Move.Cause.REPAIR || !incidents.isStorm())
                     begin(state, draft, budget, needOfRepair(state, move), move);
-            for (Move move : ready.rehousings()) begin(state, draft, budget, Need.REDUNDANCY, move);
+            for (Move move : ready.rehousings())
+                if (begin(state, draft, budget, Need.REDUNDANCY, move))
+                    rehoused.compute(
+                            move.partition(),
+                            (_, last) -> after(last == null ? 0 : last.failures() + 1, REHOUSING_NANOS));
             if (!incidents.isStorm())
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
@@ -162,13 +166,17 @@ final class Reconciler {
     void ended(Move move, boolean finished) {
         if (move.cause() != Move.Cause.RESLICE) return;
         Backoff earlier = backoffs.remove(StageZone.of(move.partition()));
-        if (!finished) backOff(move.partition(), earlier == null ? 0 : earlier.failures() + 1);
+        if (!finished)
+            backoffs.put(
+                    StageZone.of(move.partition()), after(earlier == null ? 0 : earlier.failures() + 1, RETRY_NANOS));
     }
 
-    private void backOff(Partition zone, int failures) {
-        backoffs.put(
-                StageZone.of(zone),
-                new Backoff(failures, loop.nanos() + (RETRY_NANOS << Math.min(failures, MOST_DOUBLINGS))));
+    private Backoff after(int failures, long firstNanos) {
+        return new Backoff(failures, loop.nanos() + (firstNanos << Math.min(failures, MOST_DOUBLINGS)));
+    }
+
+    private boolean isWaiting(@Nullable Backoff backoff) {
+        return backoff != null && loop.nanos() - backoff.untilNanos() < 0;
     }
 
     /** Only those that could begin now, so that the plan sets no room aside for the others. */
@@ -183,9 +191,8 @@ final class Reconciler {
 
     private boolean mayBegin(ClusterState state, Sizing.Resize resize) {
         Partition keys = resize.keys();
-        if (state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
-        if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
-            return false;
+        if (isWaiting(backoffs.get(StageZone.of(keys)))
+                || state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
         boolean isCalmEnough = resize.parts() == 1 ? incidents.isCalm() : !incidents.wasStrained();
         return resize.urgent() || (isCalmEnough && !Backlogs.existAt(view, state, keys));
     }
@@ -194,8 +201,7 @@ final class Reconciler {
         return resize.parts() == 1 ? Need.OPTIONAL : Need.CAPACITY;
     }
 
-    private static Plan plan(
-            PlacementInput facts, long now, List<Sizing.Resize> wanted, Map<ReplicaId, Set<NodeId>> crowded) {
+    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted, Map<ReplicaId, Long> crowded) {
         var planner = new MovePlanner(facts, now);
         List<Move> repairs = planner.repairs();
         List<ReplicaId> surplus = planner.surplus();
