@@ -345,7 +345,7 @@ public final class ReplicaHost implements Replicas {
             }
         var named = new LinkedHashMap<Baseline.Checkpoint, String>();
         for (Baseline.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
-            if (checkpoint.holders().contains(self)
+            if ((checkpoint.holders().contains(self) || flow.wouldStandInFor(checkpoint.partition()))
                     && flow.query(checkpoint.partition().query()) instanceof Query former)
                 named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
         kept.addAll(named.values());
@@ -515,13 +515,19 @@ public final class ReplicaHost implements Replicas {
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition().placed()) instanceof Failure failure
                 && (failure.isPause() || isFinal(ask.partition()))
-                && checkpointWindows(ask.partition()).isEmpty()) {
+                && (checkpointWindows(ask.partition()).isEmpty() || !hasReplica(from, ask.partition()))) {
             // Silence would have a stand-in called, which would only bring the same work to another node, or take
-            // consoles past a dispute. A table gets none, and this answer would have its twin take it for lost.
+            // consoles past a dispute. But this answer would have a table's twin take it for lost.
             var status = new ReplicaMessage.Status(
                     ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.of());
             context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
         }
+    }
+
+    private boolean hasReplica(NodeId node, Partition partition) {
+        return Objects.requireNonNull(dataflow).replicasBeside(partition).stream()
+                .map(Replica::node)
+                .anyMatch(node::equals);
     }
 
     /** A node that has not heard of the checkpoint's version stays silent, since it may yet turn out to have it. */

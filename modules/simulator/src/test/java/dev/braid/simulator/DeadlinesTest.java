@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults after which real clusters have missed the deadline. In virtual time only a wrong decision can do that, and no lack of CPU. */
 class DeadlinesTest extends RegionsScenario {
@@ -45,24 +46,9 @@ class DeadlinesTest extends RegionsScenario {
 
     @Test
     void norDoesOneFrozenNodeAtEverySite() {
-        long first = freezeOneNodeAtEverySite(27);
-        assertThat(consoles).noneMatch(Console::isLagging);
-        assertThat(deliveries.lateFrom(first))
-                .as("late windows of queries with no table")
-                .noneMatch(late -> !late.contains("query=busiest"));
-    }
-
-    @Test
-    @ExpectedToFail(because = "No stand-in passes on the frames of a stage with a table", with = "late windows")
-    void notEvenOfAQueryWithATable() {
-        assertOnTimeFrom(freezeOneNodeAtEverySite(9));
-    }
-
-    /** Returns the first window. There are 27 choices in all. */
-    private long freezeOneNodeAtEverySite(int choices) {
         startWatched(regions(3, 3, 3));
         long first = Windows.of(world.millis());
-        for (int choice = 0; choice < choices; choice++) {
+        for (int choice = 0; choice < 27; choice++) {
             List<Machine> frozen = List.of(
                     world.machine("s0-" + (1 + choice % 3)),
                     world.machine("s1-" + (1 + choice / 3 % 3)),
@@ -72,7 +58,7 @@ class DeadlinesTest extends RegionsScenario {
             frozen.forEach(Machine::resume);
             run(9370);
         }
-        return first;
+        assertOnTimeFrom(first);
     }
 
     @Test
@@ -92,10 +78,12 @@ class DeadlinesTest extends RegionsScenario {
         assertOnTimeFrom(first);
     }
 
-    @Test
-    @ExpectedToFail(because = "A stage with a table gets no stand-in in time", with = "late windows")
-    void norDoesTheDeathOfBothReplicasOfATable() {
+    /** After six minutes the table's beginning is too far back, and only a baseline will do. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 365})
+    void norDoesTheDeathOfBothReplicasOfATable(int ageSeconds) {
         startWatched(regions(3, 3, 3));
+        run(1000L * ageSeconds);
         Query busiest = cluster.catalog().queries().getLast();
         long first = Windows.of(world.millis());
         for (Replica replica : cluster.catalog().placement().ofZone(busiest.id(), 1, "r0"))

@@ -189,7 +189,14 @@ class TableCustodyTest extends TableScenario {
         hosts.forEach(Machine::start);
         world.runFor(Duration.ofSeconds(1));
         cluster.heapBytes = usual;
-        await(() -> newest().pausedBecause() != null, 60);
+        assertThat(hosts)
+                .allMatch(host -> cluster.running(new NodeId(host.name())).member().replicas().reports().stream()
+                        .anyMatch(report -> report.partition().slices() > 1 && report.failure() != null));
+        await(
+                () -> tableReplicas().stream()
+                        .map(replica -> cluster.machine(replica.node()))
+                        .noneMatch(hosts::contains),
+                60);
         assertThat(keysAfter(60)).isEqualTo(keys);
     }
 

@@ -28,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +138,18 @@ public final class Dataflow {
                     && replica.partition().equals(partition)
                     && replica.node().equals(self)) return true;
         return false;
+    }
+
+    /** Whether consumers would call this node if its replicas fell silent. */
+    public boolean wouldStandInFor(Partition partition) {
+        List<NodeId> twins = replicasBeside(partition).stream()
+                .filter(replica -> replica.serving() && replica.partition().equals(partition))
+                .map(Replica::node)
+                .toList();
+        return query(partition.query()) instanceof Query query
+                && !isHere(partition)
+                && StandInNodes.of(catalog.topology(), query, partition.stage(), twins, twins)
+                        .contains(self);
     }
 
     public boolean isServed(Partition partition) {
@@ -256,7 +267,7 @@ public final class Dataflow {
                     .toList();
             List<String> sites =
                     senders.stream().map(node -> siteOf(node).name()).distinct().toList();
-            List<NodeId> standIns = standIns(query, stage, senders, nodes).stream()
+            List<NodeId> standIns = StandInNodes.of(catalog.topology(), query, stage, senders, nodes).stream()
                     .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
                     .toList();
             producers.add(new Producer(
@@ -268,30 +279,6 @@ public final class Dataflow {
                     false));
         }
         return producers;
-    }
-
-    /** All consumers call the same. Unbounded history takes too long. A final stage gets only console nodes, which every handover awaits. */
-    private List<NodeId> standIns(Query query, int stage, List<NodeId> senders, List<NodeId> replicas) {
-        if (query.plan().stages().get(stage).historyWindows() == Stage.UNBOUNDED) return List.of();
-        return senders.stream()
-                .flatMap(sender -> neighbourOf(sender, replicas).stream())
-                .filter(node -> stage < query.finalStage() || siteOf(node).consoles())
-                .distinct()
-                .toList();
-    }
-
-    /** The next node at its site that has no replica, or else the first of the nearest site that has none. */
-    private Optional<NodeId> neighbourOf(NodeId node, List<NodeId> replicas) {
-        Site site = siteOf(node);
-        var mates = new ArrayList<>(site.nodes().stream().map(Node::id).toList());
-        Collections.rotate(mates, -mates.indexOf(node));
-        return mates.stream()
-                .filter(mate -> !replicas.contains(mate))
-                .findFirst()
-                .or(() -> catalog.topology().nodes().stream()
-                        .map(Node::id)
-                        .filter(other -> replicas.stream().map(this::siteOf).noneMatch(siteOf(other)::equals))
-                        .min(Comparator.comparingLong(other -> Math.round(site.kilometresTo(siteOf(other))))));
     }
 
     /** By distance from this node, which comes first itself. */

@@ -226,7 +226,10 @@ public final class StageReplica {
     }
 
     private boolean hasLostState() {
-        return assignment.unbounded() && recovery.live() == null && !restartPoints.reaches(assignment.liveEdge());
+        return standIn == null
+                && assignment.unbounded()
+                && recovery.live() == null
+                && !restartPoints.reaches(assignment.liveEdge());
     }
 
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
@@ -285,7 +288,7 @@ public final class StageReplica {
                 recovery.drop();
                 return;
             }
-            if (recovery.live() == null && leavesToBarredTwin(standIn, twins)) return;
+            if (recovery.live() == null && (leavesToBarredTwin(standIn, twins) || !hasNearStart())) return;
             twins = twins.withoutTheSilent();
         }
         if (!hasLostState() || !twins.allAnswered() || twins.next() > 0 || assignment.joins()) hopeNanos = loop.nanos();
@@ -319,6 +322,14 @@ public final class StageReplica {
         answering.ifPresent(backfill::relay);
         return answering.isPresent()
                 || (!living.isEmpty() && !twins.settled() && assignment.stage.historyWindows() > 0);
+    }
+
+    /** A table that must be built from far back is left to a repair. */
+    private boolean hasNearStart() {
+        long now = assignment.liveEdge();
+        return !assignment.unbounded()
+                || (restartPoints.reaches(now)
+                        && now - restartPoints.startFor(now) <= StandIn.MOST_WINDOWS_FOR_A_TABLE);
     }
 
     private long nanosToDeadline(long window) {

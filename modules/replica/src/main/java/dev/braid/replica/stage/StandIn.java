@@ -11,6 +11,9 @@ final class StandIn {
     /** How often one that has not started looks at its twins. A site mate that is well has answered by then. */
     static final long REVIEW_NANOS = 25_000_000;
 
+    /** The trios keep no older frames. */
+    static final int MOST_WINDOWS_FOR_A_TABLE = 300;
+
     private static final long CALL_NANOS = 5_000_000_000L;
 
     /** A replica that is merely starved must not be given a rival, whose replay would starve the machines further. */

@@ -16,15 +16,22 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The checkpoints of which the catalog names this node as a holder. It fetches those that it lacks from the other holders, one at a time. */
+/**
+ * The checkpoints of which the catalog names this node as a holder, and the small ones that it would need as a stand-in. It fetches those
+ * that it lacks from the holders, one at a time.
+ */
 public final class KeptCheckpoints {
     private static final long REVIEW_NANOS = 500_000_000;
+
+    /** A larger one would take a stand-in about as long as a repair takes. */
+    private static final long MOST_BYTES_FOR_A_STAND_IN = 16 << 20;
 
     private final Platform platform;
     private final NodeId self;
     private final SnapshotFetches fetches;
     private final Function<Partition, @Nullable Checkpoints> ofReplica;
     private final Set<Replicas.Kept> onDisk = new LinkedHashSet<>();
+    private final Set<Partition> tooLarge = new LinkedHashSet<>();
     private Map<Checkpoint, String> directories = Map.of();
     private @Nullable Copy copy;
     private boolean reviewing;
@@ -50,6 +57,7 @@ public final class KeptCheckpoints {
     public void follow(Map<Checkpoint, String> named) {
         directories = new LinkedHashMap<>(named);
         onDisk.retainAll(named.keySet().stream().map(KeptCheckpoints::nameOf).toList());
+        tooLarge.retainAll(named.keySet().stream().map(Checkpoint::partition).toList());
         if (copy != null && !named.containsKey(copy.checkpoint)) endCopy();
         named.forEach((checkpoint, directory) -> {
             if (!onDisk.contains(nameOf(checkpoint))
@@ -72,8 +80,7 @@ public final class KeptCheckpoints {
     private void review() {
         if (copy != null && !copy.persist()) endCopy();
         List<Map.Entry<Checkpoint, String>> lacking = directories.entrySet().stream()
-                .filter(entry -> !onDisk.contains(nameOf(entry.getKey()))
-                        && entry.getKey().holders().size() > 1)
+                .filter(entry -> !onDisk.contains(nameOf(entry.getKey())) && mayFetch(entry.getKey()))
                 .toList();
         reviewing = !lacking.isEmpty();
         if (!reviewing) return;
@@ -86,6 +93,12 @@ public final class KeptCheckpoints {
             turn++;
         }
         platform.loop().schedule(REVIEW_NANOS, this::review);
+    }
+
+    private boolean mayFetch(Checkpoint checkpoint) {
+        return checkpoint.holders().contains(self)
+                ? checkpoint.holders().size() > 1
+                : !checkpoint.holders().isEmpty() && !tooLarge.contains(checkpoint.partition());
     }
 
     private void endCopy() {
@@ -108,7 +121,12 @@ public final class KeptCheckpoints {
             borrowed = ofReplica.apply(checkpoint.partition());
             files = borrowed == null ? new Checkpoints(platform, directory) : borrowed;
             var name = new ReplicaMessage.StateName(checkpoint.partition(), checkpoint.window(), true, 0, 1);
-            fetch = fetches.start(holder, name, true, this::write);
+            fetch = fetches.start(holder, name, true, this::isWorthFetching, this::write);
+        }
+
+        private boolean isWorthFetching(long bytes) {
+            if (bytes > MOST_BYTES_FOR_A_STAND_IN) tooLarge.add(checkpoint.partition());
+            return mayFetch(checkpoint);
         }
 
         /** False once it is done or has failed. */
@@ -131,7 +149,15 @@ public final class KeptCheckpoints {
                 files.write(
                         new Checkpoints.Checkpoint(checkpoint.window(), fetch.bytes()),
                         Checkpoints.NONE,
-                        () -> onDisk.add(nameOf(checkpoint)));
+                        this::written);
+        }
+
+        /** A stand-in's directory outlasts many baselines, and no replica thins it. */
+        private void written() {
+            onDisk.add(nameOf(checkpoint));
+            if (borrowed == null && !checkpoint.holders().contains(self))
+                files.keepOnly(
+                        directories.keySet().stream().map(Checkpoint::window).toList());
         }
     }
 }
