@@ -375,6 +375,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade:
+    post:
+      summary: Takes the next step towards a release that is staged on the machines
+      x-role: admin
+      parameters:
+        - {name: dry_run, in: query, description: Only checks., schema: {type: boolean}}
+        - {name: force, in: query, description: Restarts even the nodes that ok-to-stop refuses., schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [release], properties: {release: {type: string}, nodes: {type: array, items: {type: string}}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/trios:
     get:
       summary: Lists the trios and their buckets

@@ -6,6 +6,7 @@ dev.braid.admin.StatusCommand
 dev.braid.admin.WhyStaleCommand
 dev.braid.admin.RoutesCommand
 dev.braid.admin.OkToStopCommand
+dev.braid.admin.UpgradeCommand
 dev.braid.admin.QueryCommand
 dev.braid.admin.SqlCommand
 dev.braid.admin.NodesCommand

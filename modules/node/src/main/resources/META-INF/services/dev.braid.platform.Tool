@@ -1,1 +1,2 @@
 dev.braid.node.NodeCommand
+dev.braid.node.CheckDataCommand

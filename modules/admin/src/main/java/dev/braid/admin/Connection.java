@@ -116,9 +116,14 @@ final class Connection {
         return url == null ? fromClusterFile(site -> !avoidedSites.contains(site.name())) : fromUrl(url);
     }
 
+    /** Goes on to a node that hears the placer. */
+    boolean findsPlacer() throws IOException {
+        return client().findCurrentNode();
+    }
+
     /** Call before reading the catalog. Returns the exit status: 1, after a warning, if it may be an old one. */
     int seekCurrentCatalog() throws IOException {
-        if (client().findCurrentNode()) return 0;
+        if (findsPlacer()) return 0;
         System.err.println("No node that was asked hears the placer, so this may lack the newest changes.");
         return 1;
     }

@@ -133,6 +133,9 @@ record Call(
     private void editOnce(Consumer<Draft> edit, Draft draft) {
         if (control.state().findRequest(id) != null) return;
         requireInTime();
+        // The next release has checked the catalog as it was.
+        if (control.isSwitching())
+            throw new Refusal(503, "the cluster is switching to another release; try again in a moment");
         edit.accept(draft);
         if (id == LOCAL || !draft.differsFrom(control.state())) return;
         draft.servedRequests.removeIf(request -> request.window() < control.window() - REMEMBERED_WINDOWS);

@@ -106,6 +106,7 @@ final class Diagnosis {
             if (state.catalog().spansMachines()) state.topology().trios().forEach(this::sharedMachine);
             state.draining().forEach(this::unfinishedDrain);
             shortages();
+            mixedReleases();
         } else
             add(
                     "no-placer",
@@ -313,6 +314,23 @@ final class Diagnosis {
                     "Its own warnings say what it waits for. If that is probes that are gone, run `braid site release "
                             + trio.site() + "`",
                     waiting);
+    }
+
+    private void mixedReleases() {
+        var releases = new TreeMap<String, List<String>>();
+        for (Node node : state.topology().nodes())
+            if (view.report(node.id()) instanceof NodeReport report)
+                releases.computeIfAbsent(report.release(), _ -> new ArrayList<>())
+                        .add(node.id().name());
+        if (releases.size() > 1)
+            add(
+                    "mixed-releases",
+                    releases.entrySet().stream()
+                            .map(release -> "Braid " + release.getKey() + " runs on " + some(release.getValue()))
+                            .collect(Collectors.joining(". ")),
+                    0,
+                    "Nothing, since they have the same numbers",
+                    "Run `braid upgrade VERSION` with the one that you want, unless that is under way");
     }
 
     private void machine(NodeId node) {

@@ -265,7 +265,9 @@ public final class Router implements Api {
         add("GET network?site", Where.PLACER_IF_ANY, network::network);
         add("GET nodes/*/routes?site", Where.NAMED_NODE, network::ownRoutes);
         add("GET routes?site", Where.PLACER_IF_ANY, network::routes);
-        add("GET ok-to-stop?nodes", Where.PLACER, new StopCheck(context)::check);
+        var stops = new StopCheck(context);
+        add("GET ok-to-stop?nodes", Where.PLACER, stops::check);
+        add("POST upgrade?dry_run&force", Where.PLACER, new Rollout(context, stops)::advance);
 
         var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);

@@ -13,15 +13,17 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Says whether some nodes can stop together with no window late or out of reach and no batch refused, going by fresh reports. */
 final class StopCheck {
-    private static final int MOST_NODES = 50;
+    static final int MOST_NODES = 50;
 
     /** From here on, a replica may take itself for overdue while it keeps up. */
     private static final long FAST_CLOCK_MILLIS = 500;
@@ -45,6 +47,24 @@ final class StopCheck {
             ObjectNode page = ApiJson.object().put("ok", reasons.isEmpty());
             ApiJson.putTexts(page, "reasons", reasons);
             call.answer(page);
+        });
+    }
+
+    /** Goes on with as many of the candidates as can stop together, up to a limit, and with the objections to the others. */
+    void choose(Call call, List<NodeId> candidates, int most, BiConsumer<List<NodeId>, Set<String>> then) {
+        var asked = new LinkedHashSet<>(candidates);
+        asked.addAll(nodesToAsk(context.state(), candidates));
+        call.refresh(asked, answered -> {
+            var chosen = new ArrayList<NodeId>();
+            var objections = new LinkedHashSet<String>();
+            for (NodeId node : candidates) {
+                if (chosen.size() == most || !context.state().topology().contains(node)) continue;
+                chosen.add(node);
+                List<String> against = new Case(context.state(), chosen, answered).objections();
+                if (!against.isEmpty()) chosen.removeLast();
+                objections.addAll(against);
+            }
+            then.accept(chosen, objections);
         });
     }
 

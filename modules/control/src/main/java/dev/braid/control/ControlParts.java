@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Switchover;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.consensus.Dismissal;
@@ -15,6 +16,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Releases;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Windows;
@@ -41,6 +43,7 @@ public record ControlParts(
         Ingest ingest,
         Replicas replicas,
         Dismissal dismissal,
+        Releases releases,
         Supplier<List<Warning>> warnings) {
     public ClusterState state() {
         return store.state();
@@ -48,6 +51,12 @@ public record ControlParts(
 
     public ScriptEditor scriptEditor() {
         return new ScriptEditor(view, state());
+    }
+
+    /** Whether the nodes are about to switch to another protocol. If they haven't some seconds later, they can't. */
+    public boolean isSwitching() {
+        Switchover next = state().switchover();
+        return next.protocol() > releases.formats().protocol() && view.millis() < next.atMillis() + 10_000;
     }
 
     public long window() {

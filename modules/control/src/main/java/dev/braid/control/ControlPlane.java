@@ -22,6 +22,7 @@ import dev.braid.control.health.Reporter;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placer.Placer;
+import dev.braid.control.upgrade.Succession;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Pledger;
 import dev.braid.control.witness.Witness;
@@ -32,6 +33,7 @@ import dev.braid.overlay.Routes;
 import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Releases;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.results.HistoryGaps;
@@ -39,6 +41,8 @@ import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -67,6 +71,7 @@ public final class ControlPlane implements Control {
     private final Bootstrap bootstrap;
     private final Pledger pledger;
     private final Witness witness;
+    private final Succession succession;
     private final ReportBuilder reportBuilder;
     private final Reporter reporter;
     private final ClusterView view;
@@ -115,7 +120,10 @@ public final class ControlPlane implements Control {
                 platform.host().hardware().isTrial());
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
-        reportBuilder = new ReportBuilder(platform, self, routes, ingest, replicas, results, witness, this::warnings);
+        Releases releases = platform.host().releases();
+        succession = new Succession(loop, channel, store, releases, this::mergedParts, this::reportSoon);
+        reportBuilder = new ReportBuilder(
+                platform, self, routes, ingest, replicas, results, witness, succession, this::warnings);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
         quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
@@ -134,6 +142,7 @@ public final class ControlPlane implements Control {
                 ingest,
                 replicas,
                 dismissal,
+                releases,
                 this::warnings);
         channel.onStranger(this::metStranger);
         store.watch(this::announce);
@@ -186,8 +195,10 @@ public final class ControlPlane implements Control {
 
     @Override
     public List<Warning> warnings() {
-        if (store.encoded() == null) return List.of(bootstrap.warning());
-        var warnings = new ArrayList<>(placer.faults().warnings());
+        if (store.encoded() == null)
+            return succession.warnings().isEmpty() ? List.of(bootstrap.warning()) : succession.warnings();
+        var warnings = new ArrayList<>(succession.warnings());
+        warnings.addAll(placer.faults().warnings());
         if (dismissal.holds())
             warnings.add(new Warning(
                     "not-in-catalog",
@@ -253,6 +264,26 @@ public final class ControlPlane implements Control {
         if (store.encoded() == null) bootstrap.unlistedBy(node);
         else if (cluster == clusterId()) dismissal.unlistedIn(version);
         else metStranger(node);
+    }
+
+    /** Whether the catalog has decided on this node's protocol, and so on the end of earlier ones. */
+    public boolean hasSwitched() {
+        return store.state().switchover().protocol()
+                == parts.releases().formats().protocol();
+    }
+
+    public void heardOfSwitch(String release, int protocol) {
+        succession.heardOf(release, protocol);
+    }
+
+    private Set<String> mergedParts() {
+        var merged = new TreeSet<>(parts.ingest().wholeShards());
+        if (catalogAcceptor.remembersAll()) merged.add(CatalogAcceptor.PART);
+        return merged;
+    }
+
+    private void reportSoon() {
+        reporter.reportSoon();
     }
 
     private boolean isVouchedFor() {

@@ -163,6 +163,11 @@ public interface Ingest extends IngestCondition {
         synced.run();
     }
 
+    /** Those whose logs here lack nothing that this node has promised. See {@link dev.braid.platform.Releases#handOver}. */
+    default List<String> wholeShards() {
+        return List.of();
+    }
+
     /** An operator's command: the trios here whose disks lack sealed windows give up their past. Replies with their names. */
     default void acceptLoss(List<String> trios, Consumer<List<String>> reply) {
         reply.accept(List.of());

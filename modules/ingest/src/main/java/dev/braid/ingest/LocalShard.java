@@ -77,6 +77,7 @@ final class LocalShard {
             loop.members.put(name, started);
             if (loop.isNodesOwn()) started.sealed.watch(changed);
             else started.afterEachPass(() -> publish(changed));
+            if (loop.inherited.remove(name) && trio.heir() == null) started.recovering.recovery.startAsSuccessor();
             started.start();
         });
     }

@@ -164,6 +164,17 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public List<String> wholeShards() {
+        return seats.values().stream()
+                .filter(seat -> seat.trio().heir() == null)
+                .flatMap(seat -> seat.shards().stream())
+                .filter(shard -> shard.state().standing().ready()
+                        && shard.state().standing().whole())
+                .map(shard -> shard.name)
+                .toList();
+    }
+
+    @Override
     public SortedMap<NodeId, Long> peersAwayMillis() {
         var away = new TreeMap<NodeId, Long>();
         for (Seat seat : seats.values())

@@ -22,6 +22,7 @@ final class Faults {
     private boolean racing;
     private boolean churning;
     private boolean longAbsences;
+    private boolean handingOver;
     private Mover mover;
 
     Faults(TestSite site) {
@@ -95,6 +96,22 @@ final class Faults {
         return this;
     }
 
+    /** Some members hand over to successors a moment before or after each fault. */
+    Faults withHandovers() {
+        handingOver = true;
+        return this;
+    }
+
+    private void handOverSoon() {
+        long soon = random.nextLong(random.nextBoolean() ? 20 : 2000);
+        for (int node = 0; node < site.ids.size(); node++) {
+            int member = node;
+            if (random.nextInt(3) > 0)
+                site.world.after(Duration.ofMillis(soon + random.nextLong(20)), () -> site.handOver(member));
+        }
+        site.run(random.nextLong(300));
+    }
+
     Faults withLongAbsences() {
         longAbsences = true;
         return this;
@@ -104,6 +121,7 @@ final class Faults {
     private void loseAMemberForLong() {
         int node = random.nextInt(3);
         Machine absent = site.run(9000).machine(node);
+        if (handingOver) handOverSoon();
         int how = random.nextInt(3);
         if (how == 0) site.isolate(node);
         else if (how == 1) absent.pause();
@@ -163,6 +181,7 @@ final class Faults {
             site.run(random.nextLong(6));
         }
         if (churning) visit();
+        if (handingOver) handOverSoon();
         Machine machine = site.machine(node);
         int kind = random.nextInt(19);
         LOG.debug(

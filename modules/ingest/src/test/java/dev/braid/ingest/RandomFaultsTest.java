@@ -53,6 +53,24 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("sharding seed " + seed, () -> shard(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> everyPromiseHoldsAroundHandovers() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
+                .mapToObj(seed -> DynamicTest.dynamicTest("handing seed " + seed, () -> handOver(seed)));
+    }
+
+    @Test
+    void twoSuccessorsGoOnWithoutAMemberThatHasJustDied() {
+        var site = new TestSite(1).start();
+        site.addProbes(3, false);
+        site.run(15_000).machine(2).losePower();
+        site.handOver(0);
+        site.handOver(1);
+        assertThat(site.run(4000).windows().lastKey()).isGreaterThanOrEqualTo(site.window() - 2);
+        Promises.check(site);
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
@@ -79,6 +97,16 @@ class RandomFaultsTest {
     static void shard(long seed) {
         var site = new TestSite(seed);
         Faults faults = new Faults(site).withNewShards();
+        if (seed % 3 == 0) faults.withRaces();
+        if (seed % 4 == 0) faults.withLongAbsences();
+        faults.runFor(60_000);
+        Promises.check(site);
+        assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+    }
+
+    static void handOver(long seed) {
+        var site = new TestSite(seed);
+        Faults faults = new Faults(site).withHandovers();
         if (seed % 3 == 0) faults.withRaces();
         if (seed % 4 == 0) faults.withLongAbsences();
         faults.runFor(60_000);

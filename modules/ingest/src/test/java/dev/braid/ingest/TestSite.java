@@ -259,6 +259,11 @@ final class TestSite {
         }
     }
 
+    void handOver(int node) {
+        Machine machine = machine(node);
+        machine.run(() -> machine.releases.handOver(Set.copyOf(ingest(node).wholeShards())));
+    }
+
     void publish() {
         version++;
         for (int node = 0; node < ids.size(); node++) {

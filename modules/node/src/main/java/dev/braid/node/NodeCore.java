@@ -79,12 +79,18 @@ public record NodeCore(
             public void moved(Node node, String address) {
                 overlay.reachAt(node, address);
             }
+
+            @Override
+            public void switched(String release, int protocol) {
+                control.heardOfSwitch(release, protocol);
+            }
         });
         ingest.doubtCatalogUntil(control::isCurrent);
         ingest.confirmCatalogBy(control::confirmCatalog);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());
+            if (control.hasSwitched()) overlay.announceSwitch();
             timekeeper.follow(catalog.topology());
             siteMessengers.topology(catalog.topology());
             ingest.belongTo(control.clusterId());

@@ -33,6 +33,7 @@ import dev.braid.node.shell.UdpNetwork;
 import dev.braid.node.shell.UncountedHeap;
 import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Releases;
 import dev.braid.platform.Warning;
 import dev.braid.tables.Caller;
 import dev.braid.wire.MalformedException;
@@ -60,13 +61,8 @@ public final class RunningNode implements AutoCloseable {
     private static final long STOP_NOTE_MILLIS = 1000;
 
     /** What a node takes from its process. {@code fatal} gets any exception that escapes on the node's threads. */
-    public record Shell(Sockets sockets, HttpLimits limits, WarmUp warmUp, Consumer<Throwable> fatal) {
-        public static Shell ofThisProcess(Consumer<Throwable> fatal) throws IOException {
-            String classList = System.getProperty("braid.warmUp");
-            WarmUp warmUp = classList == null ? WarmUp.none() : WarmUp.of(Path.of(classList));
-            return new Shell(Sockets.best(), HttpLimits.forThisProcess(), warmUp, fatal);
-        }
-    }
+    public record Shell(
+            Sockets sockets, HttpLimits limits, WarmUp warmUp, Releases releases, Consumer<Throwable> fatal) {}
 
     private final ClusterFile cluster;
     private final NodeId self;
@@ -107,7 +103,7 @@ public final class RunningNode implements AutoCloseable {
         try {
             disk = new DataDirectory(data, self, loop, metrics);
             var network = new UdpNetwork(loop, metrics);
-            host = new RealHost(loop, network.connections(), disk, metrics);
+            host = new RealHost(loop, network.connections(), disk, metrics, shell.releases());
             var server = new HttpServer(loop.eventLoop(), loop, shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
             loop.execute(

@@ -13,6 +13,7 @@ import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.FreePorts;
 import dev.braid.platform.Heap;
+import dev.braid.platform.Releases;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ public final class TestNode implements AutoCloseable {
                 cluster,
                 new NodeId("ams-1"),
                 directory.resolve("data"),
-                new RunningNode.Shell(sockets, limits, WarmUp.none(), escaped::add),
+                new RunningNode.Shell(sockets, limits, WarmUp.none(), Releases.NONE, escaped::add),
                 platform -> {
                     started.complete((NettyLoop) platform.loop());
                     return member.asMember();

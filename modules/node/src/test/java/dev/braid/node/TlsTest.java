@@ -8,7 +8,9 @@ import dev.braid.cluster.NodeId;
 import dev.braid.gateway.http.Certificate;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
+import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.FreePorts;
+import dev.braid.platform.Releases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,7 +80,12 @@ class TlsTest {
                         cluster,
                         new NodeId("ams-1"),
                         directory,
-                        RunningNode.Shell.ofThisProcess(Throwable::printStackTrace),
+                        new RunningNode.Shell(
+                                Sockets.best(),
+                                HttpLimits.forThisProcess(),
+                                WarmUp.none(),
+                                Releases.NONE,
+                                Throwable::printStackTrace),
                         _ -> null))
                 .hasMessageContaining("plaintext_http");
     }

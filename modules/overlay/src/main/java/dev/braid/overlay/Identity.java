@@ -13,4 +13,7 @@ public interface Identity {
 
     /** A newer catalog of this cluster lists the node at that address. */
     void moved(Node node, String address);
+
+    /** This cluster has switched to a later protocol, and a node that speaks it runs that release. */
+    void switched(String release, int protocol);
 }

@@ -79,6 +79,11 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         links.catalog(cluster, version);
     }
 
+    /** The cluster has decided on this node's protocol. From now on, nodes with an earlier one are told to switch. */
+    public void announceSwitch() {
+        links.announceSwitch();
+    }
+
     public void onIdentity(Identity listener) {
         links.onIdentity(listener);
     }

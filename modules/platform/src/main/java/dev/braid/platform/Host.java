@@ -6,6 +6,8 @@ public interface Host {
 
     Uptime uptime();
 
+    Releases releases();
+
     /** From so much work on, a loop should share it with others. Each costs some CPU, so lighter work stays on one. */
     int heavyMicrosPerSecond();
 

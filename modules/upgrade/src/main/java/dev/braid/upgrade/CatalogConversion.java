@@ -25,8 +25,10 @@ final class CatalogConversion implements Conversion {
     private static final long MARKS_APART_IN_06 = 595;
 
     private final Planner planner;
+    private final int format;
 
-    CatalogConversion(Planner planner) {
+    CatalogConversion(Planner planner, int format) {
+        this.format = format;
         this.planner = planner;
     }
 
@@ -48,7 +50,7 @@ final class CatalogConversion implements Conversion {
     }
 
     private byte[] convertVote(WireReader in, @Nullable StoredCatalog stored) {
-        int format = in.u8();
+        int voteFormat = in.u8();
         long slot = in.varint(), next = stored == null ? 1 : stored.version() + 1;
         Acceptor<byte[]> vote = Acceptor.read(in, WireReader::bytes);
         if (slot < next) vote = Acceptor.blank();
@@ -57,7 +59,7 @@ final class CatalogConversion implements Conversion {
             if (slot > next || !(StoredCatalog.apply(stored, value) instanceof StoredCatalog proposed)) return NOTHING;
             vote = new Acceptor<>(vote.promised(), vote.accepted(), encode(proposed, _ -> {}));
         }
-        var out = new WireWriter().u8(format).varint(slot);
+        var out = new WireWriter().u8(voteFormat).varint(slot);
         vote.write(out, WireWriter::bytes);
         return AtomicFile.contentOf(out.toBytes());
     }
@@ -65,7 +67,7 @@ final class CatalogConversion implements Conversion {
     /** Every section counts as changed by this version, so a node that is behind keeps none of its own. */
     private byte[] encode(StoredCatalog stored, Consumer<String> notes) {
         var draft = new Draft(stored.decode(), stored.version());
-        convert(draft);
+        if (format < Upgrade.FIRST_NUMBERED) convert(draft);
         new Replanning(planner, draft, notes).run();
         return EncodedCatalog.first(stored.clusterId(), draft.toState()).changesSince(0);
     }

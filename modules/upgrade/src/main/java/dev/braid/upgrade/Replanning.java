@@ -9,6 +9,7 @@ import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.Switchover;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.QueryLife;
 import dev.braid.control.table.TableChoice;
@@ -16,6 +17,7 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.Formats;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,6 +35,8 @@ final class Replanning {
     private static final Comparator<Table> OLDEST_FIRST = Comparator.comparingLong(Table::inputFromWindow)
             .thenComparingLong(Table::firstWindow)
             .thenComparing(table -> !table.hasShares());
+
+    private static final int WINDOWS_AFTER_A_SWITCH = 40;
 
     private record Next(Query version, QueryPlan plan, boolean isAsStored, List<TableHeirs.Heir> tables) {}
 
@@ -144,12 +148,19 @@ final class Replanning {
         notes.accept(version.name() + " goes on with a new version"
                 + (calledOff == null ? "" : ", and the change that was under way is called off"));
         // A node that is a version ahead may have ended that change, so its hold stays.
-        long hold = Math.min(version.firstWindow(), calledOff == null ? Query.OPEN : calledOff.earliestEnd());
+        long hold = Math.min(storedPlansEnd(version), calledOff == null ? Query.OPEN : calledOff.earliestEnd());
         Query heir = version.with(TableChoice.withBaselines(next.plan(), uses)).withTables(List.copyOf(uses));
         Handovers.begin(
                 stored,
                 draft,
                 Handover.planned(version.name(), new Handover.Replan(heir, List.copyOf(sources)), hold, draft.version));
+    }
+
+    /** After a full stop that is at once. After a switch the new version prepares in the background, so that no window waits for it. */
+    private long storedPlansEnd(Query version) {
+        Switchover switchover = stored.switchover();
+        if (switchover.protocol() != Formats.PROTOCOL) return version.firstWindow();
+        return Math.max(version.firstWindow(), version.plan().windowAt(switchover.atMillis()) + WINDOWS_AFTER_A_SWITCH);
     }
 
     /** A definition has one table. Of those that began together, a whole one is better. Long windows and keyed tables stay as they are. */

@@ -3,7 +3,10 @@ package dev.braid.upgrade;
 import dev.braid.operators.plan.Planner;
 import dev.braid.wire.Formats;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,16 @@ public final class Upgrade {
         }
     }
 
+    /** Runs when nothing can refuse any more, and the earlier release can still open the directory. */
+    public interface LastChance {
+        void take() throws IOException;
+    }
+
+    /** That of 0.7. Earlier directories need conversions that later ones must not get. */
+    static final int FIRST_NUMBERED = 4;
+
+    private static final int MOST_TRIES = 3;
+
     private final Changes changes;
 
     private Upgrade(Changes changes) {
@@ -32,14 +45,19 @@ public final class Upgrade {
 
     /** Takes the step if the directory needs it, or finishes one that was cut short. No node may be running on it. */
     public static void run(Path directory, Planner planner) throws IOException {
-        run(new Staging(directory, () -> {}), directory, planner);
+        run(directory, planner, () -> {});
     }
 
-    static void run(Staging staging, Path directory, Planner planner) throws IOException {
+    public static void run(Path directory, Planner planner, LastChance lastChance) throws IOException {
+        run(new Staging(directory, () -> {}), directory, planner, lastChance);
+    }
+
+    static void run(Staging staging, Path directory, Planner planner, LastChance lastChance) throws IOException {
         OwnerMark mark = OwnerMark.read(directory.resolve(OwnerMark.FILE));
         if (mark.format() < Formats.STORAGE) {
             Upgrade upgrade = prepare(directory, planner);
             staging.stage(upgrade.changes.files);
+            lastChance.take();
             staging.commit(new OwnerMark(Formats.STORAGE, mark.node()));
             LOG.info("{} now has data format {}, and had {}", directory, Formats.STORAGE, mark.format());
             upgrade.notes().forEach(LOG::info);
@@ -47,13 +65,27 @@ public final class Upgrade {
         staging.finish();
     }
 
-    /** For a directory of an earlier release. It writes nothing. */
+    /** What the step would do to the queries of a node that may be running. Even with nothing to convert, each must still be planned. */
+    public static List<String> check(Path directory, Planner planner) throws IOException {
+        int format = OwnerMark.read(directory.resolve(OwnerMark.FILE)).format();
+        if (format > Formats.STORAGE) throw new Refused(directory, new Obstacle("a later release wrote it"));
+        for (int tries = 1; ; tries++)
+            try {
+                Upgrade upgrade = prepare(directory, planner);
+                return format < Formats.STORAGE ? upgrade.notes() : List.of();
+            } catch (NoSuchFileException | UncheckedIOException expiredMeanwhile) {
+                if (tries == MOST_TRIES) throw expiredMeanwhile;
+            }
+    }
+
+    /** It writes nothing. */
     public static Upgrade prepare(Path directory, Planner planner) throws IOException {
         var changes = new Changes();
+        int format = OwnerMark.read(directory.resolve(OwnerMark.FILE)).format();
+        var conversions = new ArrayList<Conversion>(List.of(new CatalogConversion(planner, format)));
+        if (format < FIRST_NUMBERED) conversions.addAll(List.of(new CheckpointConversion(), new OverlapCheck()));
         try {
-            for (Conversion conversion :
-                    List.of(new CatalogConversion(planner), new CheckpointConversion(), new OverlapCheck()))
-                conversion.prepare(directory, changes);
+            for (Conversion conversion : conversions) conversion.prepare(directory, changes);
         } catch (Obstacle obstacle) {
             throw new Refused(directory, obstacle);
         }

@@ -22,6 +22,7 @@ import dev.braid.control.catalog.Sections;
 import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SiteSilence;
 import dev.braid.control.catalog.SliceOrder;
+import dev.braid.control.catalog.Switchover;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
@@ -130,7 +131,8 @@ final class WireCatalog {
                 Collections.emptySortedMap(),
                 List.of(),
                 // These releases did not note when a late row came.
-                Query.OPEN);
+                Query.OPEN,
+                Switchover.NONE);
     }
 
     /** These releases stored no lineage. A version that replaced another began just where that one ended. */

@@ -95,7 +95,7 @@ class UpgradeTest {
         Path whole = Recording.unpack(recording, "ams-0", folder.resolve("whole"));
         Map<String, Digest> before = contents(whole);
         int[] writes = {0};
-        Upgrade.run(new Staging(whole, () -> writes[0]++), whole, PLANNER);
+        Upgrade.run(new Staging(whole, () -> writes[0]++), whole, PLANNER, () -> {});
         assertThat(writes[0]).isGreaterThan(8);
 
         for (int last = 1; last <= writes[0]; last++) {
@@ -104,7 +104,8 @@ class UpgradeTest {
             var staging = new Staging(directory, () -> {
                 if (--left[0] == 0) throw new Killed();
             });
-            assertThatThrownBy(() -> Upgrade.run(staging, directory, PLANNER)).isInstanceOf(Killed.class);
+            assertThatThrownBy(() -> Upgrade.run(staging, directory, PLANNER, () -> {}))
+                    .isInstanceOf(Killed.class);
             if (OwnerMark.read(directory.resolve(OwnerMark.FILE)).format() < Formats.STORAGE)
                 assertThat(contents(directory)).containsAllEntriesOf(before);
 

@@ -54,6 +54,8 @@ public final class Machine {
     /** What {@link Loop#load()} says, beyond what was charged. */
     public double load = 0.05;
 
+    public final VirtualReleases releases;
+
     Machine(World world, String name, int index, SplittableRandom random, Consumer<Platform> boot) {
         this.world = world;
         this.name = name;
@@ -61,6 +63,7 @@ public final class Machine {
         hardware = new Hardware(index, 1, 1);
         this.random = random;
         this.boot = boot;
+        releases = new VirtualReleases(world, this);
         disk = new VirtualDisk(world, random.split());
     }
 
@@ -94,6 +97,7 @@ public final class Machine {
     public void kill() {
         if (process != null) process.end();
         process = null;
+        releases.killed();
     }
 
     /** Ends the program, and loses any part of what was not synced. */

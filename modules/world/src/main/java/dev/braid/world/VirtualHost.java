@@ -5,6 +5,7 @@ import dev.braid.platform.Host;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Releases;
 import dev.braid.platform.Uptime;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ final class VirtualHost implements Host {
     @Override
     public Uptime uptime() {
         return machine.uptime();
+    }
+
+    @Override
+    public Releases releases() {
+        return machine.releases;
     }
 
     /** So that little traffic tests as much as a lot would. */

@@ -52,7 +52,8 @@ public record ClusterState(
         List<String> forcedSites,
         SortedMap<Long, PendingStop> failures,
         List<PendingScript> scripts,
-        long arrivalsFromWindow) {
+        long arrivalsFromWindow,
+        Switchover switchover) {
 
     public Topology topology() {
         return catalog.topology();

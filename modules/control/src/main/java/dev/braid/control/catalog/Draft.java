@@ -73,6 +73,7 @@ public final class Draft {
     public long expiredBeforeWindow;
     public long arrivalsFromWindow;
     public boolean spansMachines;
+    public Switchover switchover;
     private long nextQueryId;
     /** The replicas as they were last indexed, which takes longer than to see that they have not changed. */
     private Placement indexed;
@@ -105,6 +106,7 @@ public final class Draft {
         fill(keyedTables, catalog.keyedTables());
         expiredBeforeWindow = base.expiredBeforeWindow();
         arrivalsFromWindow = base.arrivalsFromWindow();
+        switchover = base.switchover();
         nextQueryId = base.nextQueryId();
         definitions = base.definitions();
         fill(draining, base.draining());
@@ -157,7 +159,8 @@ public final class Draft {
                         List.of(),
                         Collections.emptySortedMap(),
                         List.of(),
-                        0),
+                        0,
+                        Switchover.NONE),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -461,7 +464,8 @@ public final class Draft {
                 List.copyOf(forcedSites),
                 Collections.unmodifiableSortedMap(new TreeMap<>(failures)),
                 List.copyOf(scripts),
-                arrivalsFromWindow);
+                arrivalsFromWindow,
+                switchover);
     }
 
     /** The open queries that can need some of these trios. */

@@ -95,6 +95,7 @@ public final class StateSections {
         parts.put("scores", state.failureScores());
         parts.put("expired", state.expiredBeforeWindow());
         parts.put("arrivals-from", state.arrivalsFromWindow());
+        parts.put("switchover", state.switchover());
         parts.put("slice-orders", state.sliceOrders());
         parts.put("requests", state.servedRequests());
         parts.put("silences", state.silences());
@@ -167,7 +168,8 @@ public final class StateSections {
                 sections.read(
                         "failures", decoder(TYPES.constructMapType(TreeMap.class, Long.class, PendingStop.class))),
                 list("scripts", PendingScript.class),
-                one("arrivals-from", Long.class));
+                one("arrivals-from", Long.class),
+                sections.has("switchover") ? one("switchover", Switchover.class) : Switchover.NONE);
     }
 
     private Catalog catalog(long version) {

@@ -42,6 +42,9 @@ public final class CatalogAcceptor {
     /** Long enough for another member to take over. */
     private static final long STEP_DOWN_NANOS = Seconds.nanos(12);
 
+    /** Its name in a {@linkplain dev.braid.platform.Releases#handOver handover}. No shard has it. */
+    public static final String PART = "/catalog";
+
     private static final int FORMAT = 1;
 
     private record Vote(long slot, Acceptor<byte[]> state) {}
@@ -85,6 +88,7 @@ public final class CatalogAcceptor {
         byte[] stored = file.read();
         if (stored != null) load(new WireReader(stored));
         hasMemory = stored != null && store.encoded() != null;
+        remembersAll = hasMemory && platform.host().releases().inherited().contains(PART);
         channel.on(MessageKind.MERGE_REQUEST, this::share);
         channel.on(MessageKind.MERGE_REPLY, this::merge);
         channel.on(
@@ -131,6 +135,11 @@ public final class CatalogAcceptor {
     public VersionPoll survey() {
         survey = new VersionPoll(channel, store, loop.random().nextLong());
         return survey;
+    }
+
+    /** Whether its files have every vote that an earlier life may have cast, so that a successor need not merge. */
+    public boolean remembersAll() {
+        return remembersAll && store.durable();
     }
 
     boolean isCaughtUp() {

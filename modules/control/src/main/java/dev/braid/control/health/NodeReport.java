@@ -2,6 +2,7 @@ package dev.braid.control.health;
 
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.upgrade.Readiness;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.Seating;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param marks see {@link Ingest#marks}
  * @param settledTrios those that are settled, if not all are
  * @param release the version of Braid that it runs
+ * @param readiness null unless it has a standby
  * @param buckets for those of its trios that have something to say of theirs
  * @param peersAwayMillis see {@link Ingest#peersAwayMillis}
  */
@@ -65,6 +67,7 @@ public record NodeReport(
         SortedMap<String, Long> marks,
         List<String> settledTrios,
         String release,
+        @Nullable Readiness readiness,
         SortedMap<String, BucketNews> buckets,
         Hardware hardware,
         Ingest.LogSpace logSpace,

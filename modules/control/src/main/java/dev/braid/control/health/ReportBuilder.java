@@ -9,6 +9,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.upgrade.Succession;
 import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
@@ -16,7 +17,6 @@ import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
-import dev.braid.platform.Release;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.results.HistoryGaps;
@@ -48,6 +48,7 @@ public final class ReportBuilder {
     private final Replicas replicas;
     private final Results results;
     private final Witness witness;
+    private final Succession succession;
     private final Supplier<List<Warning>> ownWarnings;
     private final long heapBytes;
     private final long startNanos;
@@ -73,6 +74,7 @@ public final class ReportBuilder {
             Replicas replicas,
             Results results,
             Witness witness,
+            Succession succession,
             Supplier<List<Warning>> ownWarnings) {
         heapBytes = platform.loop().heap().bytes();
         this.platform = platform;
@@ -82,6 +84,7 @@ public final class ReportBuilder {
         this.replicas = replicas;
         this.results = results;
         this.witness = witness;
+        this.succession = succession;
         this.ownWarnings = ownWarnings;
         startNanos = platform.loop().nanos();
         stalls = new StallMeter(platform.loop());
@@ -205,7 +208,8 @@ public final class ReportBuilder {
                 keptFrom,
                 ingest.marks(),
                 settled ? List.of() : settledTrios,
-                Release.VERSION,
+                platform.host().releases().version(),
+                succession.readiness(),
                 buckets,
                 platform.host().hardware(),
                 ingest.logSpace(),

@@ -2,6 +2,7 @@ package dev.braid.control.health;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
+import dev.braid.control.upgrade.Readiness;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.Seating;
@@ -66,6 +67,7 @@ final class ReportCodec {
         out.list(report.marks().entrySet(), (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.settledTrios(), WireWriter::text);
         out.text(report.release());
+        Fields.writeOptional(out, report.readiness(), Readiness::write);
         out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
         out.i64(report.hardware().machine())
                 .varint(report.hardware().cores())
@@ -119,6 +121,7 @@ final class ReportCodec {
         SortedMap<String, Long> marks = readMap(in, WireReader::text, WireReader::varint);
         List<String> settledTrios = in.list(WireReader::text);
         String release = in.text();
+        Readiness readiness = Fields.readOptional(in, Readiness::read);
         SortedMap<String, NodeReport.BucketNews> buckets = readMap(in, WireReader::text, ReportCodec::readBuckets);
         return new NodeReport(
                 version,
@@ -146,6 +149,7 @@ final class ReportCodec {
                 marks,
                 settledTrios,
                 release,
+                readiness,
                 buckets,
                 new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in), in.bool()),
                 new Ingest.LogSpace(in.varint(), in.varint()),

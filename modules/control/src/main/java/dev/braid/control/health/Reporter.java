@@ -117,6 +117,10 @@ public final class Reporter {
         wasHead = isHead;
     }
 
+    public void reportSoon() {
+        if (state != null) loop.defer(() -> report(true));
+    }
+
     private void report(boolean urgent) {
         boolean detailed = loop.nanos() - detailedNanos >= 2 * periodNanos - SLACK_NANOS;
         if (detailed) detailedNanos = loop.nanos();

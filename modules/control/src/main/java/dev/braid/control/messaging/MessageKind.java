@@ -38,5 +38,8 @@ public enum MessageKind {
     TIME_REQUEST,
     TIME_REPLY,
     CALLER_CHECK,
-    CALLER_STATE
+    CALLER_STATE,
+    PREPARE_RELEASE,
+    DISMISS_RELEASE,
+    HAND_OVER
 }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings a member up to date with the live windows. At every start it merges from both peers, because its own disk may
  * be empty or old, and look current to a peer that missed its writes. Only a standing fence excuses one of them, or that
- * this process has run since before the trio opened. Later it catches up whenever a session begins.
+ * this process can have forgotten nothing. Later it catches up whenever a session begins.
  */
 public final class Recovery {
     private static final long LONG_WAIT_NANOS = 120_000_000_000L;
@@ -40,7 +40,7 @@ public final class Recovery {
     /** A peer's word of its seals can trail the catalog's for a moment. */
     private static final long LOST_TICKS = 5_000_000_000L / Watchdog.PERIOD_NANOS;
 
-    /** Time for all members to hear that their trio has opened. */
+    /** Time for all members to hear that their trio has opened, or to hand over. */
     private static final long FOUNDING_NANOS = 700_000_000;
 
     /** The only node with a newer catalog may die before it has passed that on. */
@@ -68,6 +68,8 @@ public final class Recovery {
         NONE,
         /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
         FOUNDER,
+        /** This process has taken over from one that was whole, with the same files, so it too has forgotten nothing. */
+        SUCCESSOR,
         /** An operator has said to go on from the one disk that is left. */
         ONE_DISK
     }
@@ -159,6 +161,11 @@ public final class Recovery {
         if (!isUnused()) return;
         excuse = Excuse.FOUNDER;
         refill.lackNothing();
+    }
+
+    /** See {@link Excuse#SUCCESSOR}. */
+    public void startAsSuccessor() {
+        excuse = Excuse.SUCCESSOR;
     }
 
     /** A sender has echoed a mark of this trio's. */
@@ -405,6 +412,7 @@ public final class Recovery {
 
     private void becomeReady() {
         enter(Phase.READY);
+        if (excuse == Excuse.SUCCESSOR) excuse = Excuse.NONE;
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", brief.members, ledger.sealedBefore());
         roster.rebuild(store, peers.siteMillis());
@@ -419,7 +427,7 @@ public final class Recovery {
         lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
         for (TrioPeer peer : peers)
-            if ((phase == Phase.GREETING || (excuse == Excuse.FOUNDER && !isReady()))
+            if ((phase == Phase.GREETING || (hasForgottenNothing() && !isReady()))
                     && isGreeted(peer)
                     && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
@@ -554,9 +562,13 @@ public final class Recovery {
 
     private boolean isExcused(TrioPeer peer) {
         return fencing.excuses(peer)
-                || (excuse == Excuse.FOUNDER
+                || (hasForgottenNothing()
                         && loop.nanos() - startedNanos > FOUNDING_NANOS
                         && (!isGreeted(peer) || peer.isSilent()));
+    }
+
+    private boolean hasForgottenNothing() {
+        return excuse == Excuse.FOUNDER || excuse == Excuse.SUCCESSOR;
     }
 
     private void doWithout(TrioPeer peer) {

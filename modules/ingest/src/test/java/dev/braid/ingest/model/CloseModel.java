@@ -205,6 +205,9 @@ final class CloseModel {
         Member me = state.members[self];
         int close = me.close == OWN && !isNoted(me) ? INHERITED : me.close;
         if (state.restarts < MOST_RESTARTS) restart(self, me.knows, me.synced == 1 ? me.copy : NO_COPY, close, false);
+        // A successor may do without one peer.
+        for (int excused = 1; excused < BOTH && me.ready == 1 && state.restarts < MOST_RESTARTS; excused++)
+            restart(self, me.knows, me.synced == 1 ? me.copy : NO_COPY, close, false, excused);
         if (state.lostDisks == MOST_LOST_DISKS) return;
         for (int other = 0; other < 3; other++)
             if (state.lostDisks > 0 && other != self && state.members[other].ready == 0) return;
@@ -216,6 +219,10 @@ final class CloseModel {
     }
 
     private void restart(int self, int knows, int copy, int close, boolean lost) {
+        restart(self, knows, copy, close, lost, 0);
+    }
+
+    private void restart(int self, int knows, int copy, int close, boolean lost, int excused) {
         for (int each = 0; each < 3; each++) {
             int hearer = each;
             step(world -> {
@@ -225,7 +232,8 @@ final class CloseModel {
                 next.synced = copy == NO_COPY ? 0 : 1;
                 next.close = close;
                 next.reborn = 1;
-                next.ready = next.greeted = next.pulled = 0;
+                next.ready = 0;
+                next.greeted = next.pulled = excused;
                 if (lost) world.lostDisks++;
                 else world.restarts++;
                 forget(world, self);

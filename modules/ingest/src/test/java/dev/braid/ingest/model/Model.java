@@ -60,7 +60,12 @@ final class Model {
         if (!isReady(me)) return;
         // CloseModel shows how a member knows that there was no unanimous seal.
         boolean judgesAgain = me.reborn && me.closed && !(state.unanimous && has(Rule.JUDGE_AGAIN_ONLY_AFTER_A_LOSS));
-        if (judgesAgain && !me.counts()) step(self, (_, next) -> next.mark = State.INHERITED);
+        if (judgesAgain && !me.counts())
+            step(self, (world, next) -> {
+                next.mark = State.INHERITED;
+                // Nor can a predecessor's last words still make one, at a peer that its successor did without.
+                world.message.reborn |= world.from == self && world.to != self;
+            });
         if (!me.closed && me.promised > 0) step(self, (_, next) -> next.closed = true);
         for (int owner = 0; owner <= self && owner < standingBallots && me.promised == 0; owner++) {
             int ballot = owner + 1;
@@ -191,6 +196,12 @@ final class Model {
         Member me = state.members[self];
         if (!state.restarted) restart(self, Member.unpack(me.pack()), false);
         if (!state.restarted && !has(Rule.SYNC_FIRST)) restart(self, new Member(), false);
+        // A successor has its ready predecessor's disk, and may do without one peer, before or after its greeting.
+        if (!state.restarted && (isReady(me) || !has(Rule.HAND_OVER_ONLY_WHEN_MERGED)))
+            for (int excused = 1; excused < State.BOTH; excused++) {
+                restart(self, Member.unpack(me.pack()), false, excused, excused);
+                restart(self, Member.unpack(me.pack()), false, 0, excused);
+            }
         if (state.diskLost) return;
         // An old or damaged disk has any part of what was written.
         for (int kept = 0; kept < 8; kept++) {
@@ -210,9 +221,15 @@ final class Model {
 
     private void restart(int self, Member disk, boolean lost) {
         boolean merges = has(Rule.MERGE_AT_EVERY_START) || (disk.pack() & 255) == 0;
+        int excused = !merges ? State.BOTH : has(Rule.MERGE_FROM_BOTH) ? 0 : 1;
+        restart(self, disk, lost, excused, excused);
+    }
+
+    private void restart(int self, Member disk, boolean lost, int greeted, int pulled) {
         disk.proposing = false;
         disk.reborn = true;
-        disk.greeted = disk.pulled = !merges ? State.BOTH : has(Rule.MERGE_FROM_BOTH) ? 0 : 1;
+        disk.greeted = greeted;
+        disk.pulled = pulled;
         for (int each = 0; each < 3; each++) {
             int hearer = each;
             step(self, (world, before) -> {

@@ -17,6 +17,8 @@ enum Rule {
     MERGE_AT_EVERY_START,
     /** Rule 4: a start merges from both peers. */
     MERGE_FROM_BOTH,
+    /** Only the successor of a member that had merged may do with one. */
+    HAND_OVER_ONLY_WHEN_MERGED,
     /** Rule 4: a start takes on its peers' closed windows. */
     INHERIT_CLOSED,
     /** Rule 4: a start takes on its peers' on-time marks. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real disk: a directory that belongs to one node, and to one process at a time. */
 public final class DataDirectory implements Disk, AutoCloseable {
+    public static final String LOCK = "lock";
 
     /** So that one big file's sync doesn't hold up receipts. */
     private static final int SYNC_THREADS = 3;
@@ -60,7 +61,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
         this.loop = loop;
         syncTiming = metrics.timing("braid_disk_sync_seconds", "From the start of a file's sync to its end");
         metrics.gauge("braid_disk_free_bytes", "Room left for the data directory", this::freeBytes);
-        lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lock = FileChannel.open(root.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!tryLock()) throw new IOException(root + " is in use by another node that is still running");
             claim(owner);

@@ -5,6 +5,7 @@ import dev.braid.platform.Host;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Releases;
 import dev.braid.platform.Uptime;
 import dev.braid.wire.Digest;
 import java.io.IOException;
@@ -25,10 +26,12 @@ public final class RealHost implements Host, AutoCloseable {
     private final TcpConnections connections;
     private final DataDirectory disk;
     private final Metrics metrics;
+    private final Releases releases;
     private final Hardware hardware;
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
 
-    public RealHost(NettyLoop own, TcpConnections connections, DataDirectory disk, Metrics metrics) {
+    public RealHost(NettyLoop own, TcpConnections connections, DataDirectory disk, Metrics metrics, Releases releases) {
+        this.releases = releases;
         this.own = own;
         this.connections = connections;
         this.disk = disk;
@@ -50,6 +53,11 @@ public final class RealHost implements Host, AutoCloseable {
             // As when the process is out of descriptors. It passes for another boot, so nothing is concluded from it.
             return new Uptime(own.random().nextLong(), 0);
         }
+    }
+
+    @Override
+    public Releases releases() {
+        return releases;
     }
 
     @Override

@@ -50,10 +50,12 @@ public final class WarmUp {
         return new WarmUp(List.of(), () -> 0);
     }
 
-    /** The file names a class on each line. */
-    public static WarmUp of(Path classList) throws IOException {
+    /** The launcher may name a file, with a class on each line. */
+    public static WarmUp ofThisProcess() throws IOException {
+        if (!(System.getProperty("braid.warmUp") instanceof String classList)) return none();
         return new WarmUp(
-                Files.readAllLines(classList), ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
+                Files.readAllLines(Path.of(classList)),
+                ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     }
 
     public void start(Loop loop) {

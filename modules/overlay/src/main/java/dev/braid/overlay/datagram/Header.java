@@ -1,5 +1,6 @@
 package dev.braid.overlay.datagram;
 
+import dev.braid.wire.Formats;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
@@ -12,7 +13,14 @@ import dev.braid.wire.WireWriter;
  * @param number never repeats within a session, and serves as the nonce
  */
 public record Header(int version, Kind kind, int from, int to, Route route, long session, int echo, long number) {
-    public static final int MAX_BYTES = 35;
+    /** From this version on, the rest of it follows the first byte. */
+    private static final int LONG_VERSION = 15;
+
+    public static final int MAX_BYTES = Formats.PROTOCOL < LONG_VERSION ? 35 : 37;
+
+    /** In place of a version, for a datagram that tells an earlier protocol to switch. */
+    public static final int SWITCH_NOTICE = 0;
+
     private static final Kind[] KINDS = Kind.values();
 
     /** What a datagram is for. Sent by ordinal. */
@@ -29,7 +37,7 @@ public record Header(int version, Kind kind, int from, int to, Route route, long
     public static Header read(WireReader in) {
         int first = in.u8();
         return new Header(
-                first >> 4,
+                first >> 4 == LONG_VERSION ? LONG_VERSION + in.bounded(Short.MAX_VALUE) : first >> 4,
                 KINDS[first >> 2 & 3],
                 in.i32(),
                 in.i32(),
@@ -40,7 +48,9 @@ public record Header(int version, Kind kind, int from, int to, Route route, long
     }
 
     void write(WireWriter out) {
-        out.u8(version << 4 | kind.ordinal() << 2 | route.relays()).i32(from).i32(to);
+        out.u8(Math.min(version, LONG_VERSION) << 4 | kind.ordinal() << 2 | route.relays());
+        if (version >= LONG_VERSION) out.varint(version - LONG_VERSION);
+        out.i32(from).i32(to);
         route.write(out);
         out.i64(session).i32(echo).varint(number);
     }

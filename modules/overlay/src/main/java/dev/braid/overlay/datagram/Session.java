@@ -2,7 +2,6 @@ package dev.braid.overlay.datagram;
 
 import dev.braid.overlay.datagram.Header.Kind;
 import dev.braid.overlay.time.Nanos;
-import dev.braid.wire.Formats;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,7 @@ public final class Session {
     }
 
     private final RandomGenerator random;
+    private final int protocol;
     private final int self;
     private final int peer;
     private long spare;
@@ -33,7 +33,8 @@ public final class Session {
     private boolean confirmed;
     private @Nullable ReplayWindow window;
 
-    public Session(RandomGenerator random, int self, int peer) {
+    public Session(RandomGenerator random, int protocol, int self, int peer) {
+        this.protocol = protocol;
         this.random = random;
         this.self = self;
         this.peer = peer;
@@ -78,17 +79,16 @@ public final class Session {
 
     public Header header(Kind kind, Route route) {
         return paired()
-                ? new Header(Formats.PROTOCOL, kind, self, peer, route, local, (int) remote, nextNumber++)
-                : new Header(Formats.PROTOCOL, kind, self, peer, route, spare, 0, nextNumber++);
+                ? new Header(protocol, kind, self, peer, route, local, (int) remote, nextNumber++)
+                : new Header(protocol, kind, self, peer, route, spare, 0, nextNumber++);
     }
 
     public Header challenge(Header refused, Route route) {
-        return new Header(
-                Formats.PROTOCOL, Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
+        return new Header(protocol, Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
     }
 
     public Header inquiry() {
-        return new Header(Formats.PROTOCOL, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
+        return new Header(protocol, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
     }
 
     /** Odd, so that its echo is never zero. */

@@ -5,7 +5,6 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
-import dev.braid.wire.Formats;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +20,12 @@ public final class IncompatiblePeers {
 
     private final Loop loop;
     private final NodeId self;
+    private final int protocol;
     private final Metrics.Counter rejected;
     private final Map<NodeId, Heard> peers = new LinkedHashMap<>();
 
-    IncompatiblePeers(Loop loop, NodeId self, Metrics.Counter rejected) {
+    IncompatiblePeers(Loop loop, NodeId self, int protocol, Metrics.Counter rejected) {
+        this.protocol = protocol;
         this.loop = loop;
         this.self = self;
         this.rejected = rejected;
@@ -54,13 +55,14 @@ public final class IncompatiblePeers {
     }
 
     private Warning warning(NodeId peer, int version) {
-        boolean older = version < Formats.PROTOCOL;
+        boolean older = version < protocol;
         return new Warning(
                 "incompatible-version",
                 "%s runs %s release of Braid (protocol version %d), which %s (version %d) refuses"
-                        .formatted(peer, older ? "an older" : "a newer", version, self, Formats.PROTOCOL),
+                        .formatted(peer, older ? "an older" : "a newer", version, self, protocol),
                 loop.wallMillis(),
                 "the two nodes exchange nothing",
-                "stop " + (older ? peer : self) + ", and start it with the same release as " + (older ? self : peer));
+                "after `braid upgrade`, %s switches by itself once the new release is staged on it, and its log says what it lacks. Otherwise the two were installed differently"
+                        .formatted(older ? peer : self));
     }
 }

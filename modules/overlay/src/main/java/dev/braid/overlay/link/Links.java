@@ -17,7 +17,6 @@ import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
 import dev.braid.platform.StallClock;
-import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -50,6 +49,8 @@ public final class Links {
     }
 
     final Loop loop;
+    final int protocol;
+    final String release;
     final Geography geography;
     final Detours detours;
     final NodeConditions conditions;
@@ -79,6 +80,8 @@ public final class Links {
 
     public Links(Platform platform, Geography geography, Keyring keyring, Detours detours) {
         loop = platform.loop();
+        protocol = platform.host().releases().formats().protocol();
+        release = platform.host().releases().version();
         network = platform.network();
         this.geography = geography;
         this.keyring = keyring;
@@ -99,7 +102,7 @@ public final class Links {
         strangers = rejected(metrics, "unknown_node");
         forged = rejected(metrics, "wrong_secret");
         replayed = rejected(metrics, "replayed");
-        incompatible = new IncompatiblePeers(loop, geography.self().id(), rejected(metrics, "wrong_version"));
+        incompatible = new IncompatiblePeers(loop, geography.self().id(), protocol, rejected(metrics, "wrong_version"));
         metrics.gauge("braid_overlay_peers", "Nodes to which this one keeps a link", peers::size);
     }
 
@@ -157,6 +160,10 @@ public final class Links {
 
     public void catalog(long cluster, long version) {
         membership.catalog(cluster, version);
+    }
+
+    public void announceSwitch() {
+        membership.hasSwitched = true;
     }
 
     public List<Peer> peers() {
@@ -220,18 +227,23 @@ public final class Links {
         }
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
+        else if (header.to() == self && header.version() != protocol) receiveOtherProtocol(header, opened);
         else if (inquiry) membership.receive(header, new WireReader(opened.array(), 0, opened.length()));
-        else if (header.to() == self && header.version() != Formats.PROTOCOL)
-            incompatible.heard(
-                    Objects.requireNonNull(geography.topology().findNode(header.from()))
-                            .id(),
-                    header.version());
         else if (header.to() != self) {
 
             if (relay.admits(header, length)) sendTo(header.hopAfter(self), buffer, offset, length);
         } else {
             Peer peer = Objects.requireNonNull(peer(header.from()));
             if (!peer.receive(header, new WireReader(opened.array(), 0, opened.length()))) replayed.add(1);
+        }
+    }
+
+    private void receiveOtherProtocol(Header header, Keyring.Bytes opened) {
+        if (header.version() == Header.SWITCH_NOTICE)
+            membership.receiveNotice(new WireReader(opened.array(), 0, opened.length()));
+        else if (geography.topology().findNode(header.from()) instanceof Node sender) {
+            incompatible.heard(sender.id(), header.version());
+            if (header.version() < protocol) membership.tellToSwitch(sender);
         }
     }
 

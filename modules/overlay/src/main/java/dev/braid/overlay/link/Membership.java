@@ -7,9 +7,9 @@ import dev.braid.overlay.Identity;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.time.Nanos;
-import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ final class Membership {
 
     private static final int MOST_ANSWERS_PER_TICK = 64;
     private static final int TICKS_PER_INQUIRY = 4;
+
+    boolean hasSwitched;
 
     private final Links links;
     private @Nullable Identity listener;
@@ -99,18 +101,48 @@ final class Membership {
             listener.unlistedBy(peer.id(), in.i64(), in.varint());
     }
 
+    /** Every release must read this, whatever its protocol, so its bytes never change. */
+    void tellToSwitch(Node earlier) {
+        if (hasSwitched && mayAnswer())
+            send(
+                    Header.SWITCH_NOTICE,
+                    earlier.id().code(),
+                    earlier.peer(),
+                    0,
+                    links.body.clear().i64(cluster).varint(links.protocol).text(links.release));
+    }
+
+    void receiveNotice(WireReader in) {
+        long itsCluster = in.i64();
+        int protocol = in.bounded(Integer.MAX_VALUE);
+        if (listener != null && (cluster == NONE || cluster == itsCluster)) listener.switched(in.text(), protocol);
+    }
+
     private void answer(Header inquiry, String address) {
-        if (cluster == NONE || ++answers > MOST_ANSWERS_PER_TICK) return;
+        if (mayAnswer())
+            send(
+                    links.protocol,
+                    inquiry.from(),
+                    address,
+                    (int) inquiry.session(),
+                    links.body.clear().i64(cluster).varint(version));
+    }
+
+    private boolean mayAnswer() {
+        return cluster != NONE && ++answers <= MOST_ANSWERS_PER_TICK;
+    }
+
+    private void send(int protocol, int to, String address, int echo, WireWriter body) {
         if (answeringSession == 0) answeringSession = links.loop.random().nextLong() | 1;
         var header = new Header(
-                Formats.PROTOCOL,
+                protocol,
                 Header.Kind.INQUIRY,
-                inquiry.to(),
-                inquiry.from(),
+                links.geography.self().id().code(),
+                to,
                 Route.DIRECT,
                 answeringSession,
-                (int) inquiry.session(),
+                echo,
                 nextNumber++);
-        links.transmitTo(address, header, links.body.clear().i64(cluster).varint(version));
+        links.transmitTo(address, header, body);
     }
 }

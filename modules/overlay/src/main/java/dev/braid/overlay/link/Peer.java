@@ -67,6 +67,7 @@ public final class Peer implements Link {
         reach = links.geography.reach(node);
         session = new Session(
                 links.loop.random(),
+                links.protocol,
                 links.geography.self().id().code(),
                 node.id().code());
         sendQueue = new SendQueue();

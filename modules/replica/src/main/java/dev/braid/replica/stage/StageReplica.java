@@ -31,6 +31,7 @@ import dev.braid.replica.run.StageRun;
 import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Formats;
 import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,7 @@ public final class StageReplica {
         assignment = new Assignment(context, dataflow, partition, code, this::wanted, givenUp);
         String directory = directory(code.query(), partition);
         var outcomes = new Outcomes();
-        spool = new WindowStore(context.platform(), directory);
+        spool = new WindowStore(context.platform(), directory, Formats.ENCODING);
         producedBefore = spool.end();
         restartPoints = new RestartPoints(assignment, directory, spool);
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * full, is simply not held. The heap it needs doesn't depend on how much it holds.
  */
 public final class WindowStore {
-    /** The format's version is in the name, so that another release passes over these files. */
-    private static final String SUFFIX = ".w1";
-
     private static final int OPEN_SEGMENTS = 3;
     private static final int READ_BYTES = 128 << 10;
 
@@ -36,6 +33,7 @@ public final class WindowStore {
     private final Loop loop;
     private final Disk disk;
     private final String directory;
+    private final String suffix;
     private final TreeSet<Long> segments = new TreeSet<>();
     private final TreeSet<Long> unsynced = new TreeSet<>();
     private final LinkedHashMap<Long, WindowSegment> open = new LinkedHashMap<>(8, 0.75f, true);
@@ -45,12 +43,18 @@ public final class WindowStore {
     private boolean closed;
 
     public WindowStore(Platform platform, String directory) {
+        this(platform, directory, 1);
+    }
+
+    /** @param format that of the values. It is in the files' names, so that those of another are passed over. */
+    public WindowStore(Platform platform, String directory, int format) {
+        suffix = ".w" + format;
         loop = platform.loop();
         disk = platform.disk();
         this.directory = directory;
         for (String name : disk.list(directory)) {
             String file = name.substring(directory.length() + 1);
-            if (file.matches("[0-9]{1,15}\\" + SUFFIX)) segments.add(Long.parseLong(file.replace(SUFFIX, "")));
+            if (file.matches("[0-9]{1,15}\\" + suffix)) segments.add(Long.parseLong(file.replace(suffix, "")));
         }
         unsynced.addAll(segments.tailSet(segments.isEmpty() ? 0 : segments.last() - 1));
     }
@@ -226,7 +230,7 @@ public final class WindowStore {
     }
 
     private String nameOf(long number) {
-        return directory + "/" + number + SUFFIX;
+        return directory + "/" + number + suffix;
     }
 
     private static long numberOf(long window) {

@@ -1,0 +1,2 @@
+/** A node's part in an upgrade of the running cluster. */
+package dev.braid.control.upgrade;

@@ -1,0 +1,156 @@
+package dev.braid.node.release;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.braid.cluster.ClusterFile;
+import dev.braid.node.shell.DataDirectory;
+import dev.braid.node.shell.Fatal;
+import dev.braid.node.shell.HostPort;
+import dev.braid.node.shell.NettyLoop;
+import dev.braid.node.shell.Sockets;
+import dev.braid.node.shell.WarmUp;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Release;
+import dev.braid.platform.Releases.Stage;
+import dev.braid.platform.Releases.Standby;
+import dev.braid.sql.SqlPlanner;
+import dev.braid.upgrade.Upgrade;
+import dev.braid.wire.Formats;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.DatagramSocket;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A standby's own side of a handover. It changes nothing until its node has ended in its favour. */
+public final class Successor {
+    private static final Logger LOG = LoggerFactory.getLogger(Successor.class);
+
+    /** Names the release that {@code bin/braid} starts on a data directory. */
+    private static final String MARK = "release";
+
+    private static final int STOPPED = 143;
+    private static final long LOOK_MILLIS = 200;
+    private static final int PORT_TRIES = 400;
+
+    /** Reads the cluster file, as this release does. */
+    public interface Settings {
+        ClusterFile.Bind read() throws IOException;
+    }
+
+    private final HandoverFiles files;
+    private final Path data;
+
+    public Successor(Path handover, Path data) {
+        files = new HandoverFiles(handover);
+        this.data = data;
+    }
+
+    /** Returns once the directory and the ports are this process's, with {@link dev.braid.platform.Releases#inherited}. */
+    public Set<String> takeOver(Settings settings, WarmUp warmUp) throws IOException, InterruptedException {
+        Thread.ofPlatform().daemon().name("keeper").start(this::endWithKeeper);
+        var turn = new FutureTask<>(this::awaitTurn);
+        Thread.ofPlatform().daemon().name("lock").start(turn);
+        var planner = new SqlPlanner();
+        ClusterFile.Bind ports;
+        List<String> notes;
+        try {
+            ports = settings.read();
+            notes = Upgrade.check(data, planner);
+        } catch (IOException | MalformedException refusal) {
+            files.writeVerdict(Standby.refused(Release.VERSION, String.valueOf(refusal.getMessage())));
+            throw refusal;
+        }
+        try (var loop = new NettyLoop(Sockets.best(), Fatal::halt)) {
+            loop.execute(() -> warmUp.start(loop));
+            while (!CompletableFuture.supplyAsync(warmUp::isOver, loop::execute).join()) Thread.sleep(LOOK_MILLIS);
+        }
+        files.writeVerdict(new Standby(Release.VERSION, Stage.READY, Formats.OWN, notes));
+        try (var _ = turn.get()) {
+            Set<String> merged = Set.copyOf(Objects.requireNonNull(files.readMerged()));
+            files.delete();
+            LOG.info("Braid {} takes over", Release.VERSION);
+            Upgrade.run(data, planner, this::mark);
+            awaitPorts(ports);
+            return merged;
+        } catch (ExecutionException failure) {
+            throw new IOException(failure.getCause());
+        }
+    }
+
+    /** A node that dies takes its standby with it, or its keeper would wait for that. */
+    private FileChannel awaitTurn() throws IOException {
+        var lock = FileChannel.open(data.resolve(DataDirectory.LOCK), WRITE);
+        lock.lock();
+        if (files.readMerged() == null) end();
+        return lock;
+    }
+
+    /** Until then a restart goes back to the release before, unless the directory has been converted. */
+    public void markOnce(BooleanSupplier isReady, Loop loop) {
+        try {
+            if (isReady.getAsBoolean()) mark();
+            else loop.schedule(LOOK_MILLIS * 1_000_000, () -> markOnce(isReady, loop));
+        } catch (IOException cause) {
+            LOG.warn("A restart would go back to the release before, since {}", cause.toString());
+            loop.schedule(50 * LOOK_MILLIS * 1_000_000, () -> markOnce(isReady, loop));
+        }
+    }
+
+    private void mark() throws IOException {
+        Path draft = Files.writeString(
+                data.resolve(MARK + ".new"), Release.VERSION + "\n", CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+        Files.move(draft, data.resolve(MARK), StandardCopyOption.ATOMIC_MOVE);
+        try (var directory = FileChannel.open(data)) {
+            directory.force(true);
+        }
+    }
+
+    private void endWithKeeper() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException cause) {
+            LOG.debug("The keeper's pipe is broken", cause);
+        }
+        end();
+    }
+
+    private void end() {
+        files.delete();
+        System.exit(STOPPED);
+    }
+
+    /** The kernel may free the lock a moment before them. */
+    private static void awaitPorts(ClusterFile.Bind ports) throws InterruptedException {
+        for (int tries = 0; tries < PORT_TRIES; tries++)
+            try {
+                new DatagramSocket(HostPort.resolve(ports.peer())).close();
+                for (String address : Stream.concat(
+                                Stream.of(ports.peer(), ports.http()), Stream.ofNullable(ports.postgres()))
+                        .toList())
+                    try (var socket = new ServerSocket()) {
+                        socket.bind(HostPort.resolve(address));
+                    }
+                return;
+            } catch (IOException _) {
+                Thread.sleep(5);
+            }
+    }
+}
