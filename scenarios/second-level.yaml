@@ -1,9 +1,11 @@
 about: >
   At Lanternet's load, open_incidents reads the results of anomalies. Through single faults, 99% of its windows are on time, and it
-  adds at most 300 ms and the longest one-way distance. It needs 180 processes.
+  adds at most 300 ms and the longest one-way distance. The load is on 15 sites, so that one machine can run it.
 extends: lanternet.yaml
 duration: 110
-consoles: {queries_each: 4}
+cluster: {sites: 15, java_options: -Xmx768m -XX:ActiveProcessorCount=2}
+probes: {count: 1000, binary: true}
+consoles: {sites: 5, queries_each: 4}
 queries: {lanternet: [anomalies, open_incidents, region_health, worst_prefixes]}
 steps:
   - {at: 20.3, do: kill, nodes: ams-1, lasting: 8}
