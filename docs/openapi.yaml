@@ -348,6 +348,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/incidents:
+    get:
+      summary: Lists the past week's spells of late windows, as one console node saw them
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/network:
     get:
       summary: Gives the links, detours and replicas

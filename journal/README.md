@@ -180,6 +180,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
 | [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools |
+| [late-spells](late-spells.md) | What a console node records of late windows, for `braid incidents` |
 | [compressed-bodies](compressed-bodies.md) | Gzip at nodes, and rows with no batch around them |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |
 | [audit-0.7](audit-0.7.md) | Early work, left-out sites and the upgrade, checked from outside against an oracle in Python |

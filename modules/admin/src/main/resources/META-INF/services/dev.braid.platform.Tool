@@ -4,6 +4,7 @@ dev.braid.admin.KeygenCommand
 dev.braid.admin.TokenCommand
 dev.braid.admin.StatusCommand
 dev.braid.admin.WhyStaleCommand
+dev.braid.admin.IncidentsCommand
 dev.braid.admin.RoutesCommand
 dev.braid.admin.OkToStopCommand
 dev.braid.admin.UpgradeCommand

@@ -23,6 +23,8 @@
  *   serving: boolean, windows_behind: number | null}} Replica
  * @typedef {{sites: Site[], links: Link[], detours: Detour[], replicas: Replica[], links_unknown: number,
  *   blind_because?: string}} Network
+ * @typedef {{from_ms: number, until_ms: number, cause: string, queries: string[],
+ *   worst: {delay_ms: number, seal_ms: number, stages_ms: number, network_ms: number}}} Incident
  * @typedef {{stage: number, scope: string, operators: string[], replicas: {node: string}[]}} Stage
  * @typedef {{name: string, columns: Column[], network_delay_ms: number, stages: Stage[]}} Explanation
  */

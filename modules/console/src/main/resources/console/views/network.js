@@ -2,6 +2,7 @@ import { FAULT_SECONDS } from '../data/lab.js';
 import { cablesOf, detoursOf, STATES } from '../data/network.js';
 import { html, nothing, repeat } from '../libraries.js';
 import { count, entered, percent, plural, sentence } from './format.js';
+import { incidentList } from './incidents.js';
 import { networkMap } from './network-map.js';
 import { timeline } from './timeline.js';
 
@@ -54,7 +55,7 @@ export function networkView(app) {
         ${replicaTable(app, network.replicas, nodes, names, query)}
       </div>
       <div class="stack">
-        ${siteTable(app, network, nodes)}${linkTable(cables, cut, complete)}${detourTable(detours, complete)}${problemList(app)}
+        ${siteTable(app, network, nodes)}${linkTable(cables, cut, complete)}${detourTable(detours, complete)}${problemList(app)}${incidentList(app)}
       </div>
     </div>`;
 }

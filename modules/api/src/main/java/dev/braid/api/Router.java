@@ -259,6 +259,7 @@ public final class Router implements Api {
         var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);
         add("GET why-stale?query", Where.PLACER_IF_ANY, status::whyStale);
+        add("GET incidents", Where.HERE, new IncidentsPage(context, forwarder)::serve);
         add("GET nodes", Where.PLACER_IF_ANY, status::nodes);
         add("GET trios", Where.PLACER_IF_ANY, call -> call.answer(TrioPage.of(context)));
         var network = new NetworkPages(context);

@@ -19,6 +19,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Releases;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public record ControlParts(
         Routes routes,
         Ingest ingest,
         Replicas replicas,
+        Results results,
         Dismissal dismissal,
         Releases releases,
         Supplier<List<Warning>> warnings) {

@@ -141,6 +141,7 @@ public final class ControlPlane implements Control {
                 routes,
                 ingest,
                 replicas,
+                results,
                 dismissal,
                 releases,
                 this::warnings);

@@ -28,6 +28,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.output.FrameCache;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.LoadShedder;
@@ -519,7 +520,7 @@ public final class ReplicaHost implements Replicas {
             // Silence would have a stand-in called, which would only bring the same work to another node, or take
             // consoles past a dispute. But this answer would have a table's twin take it for lost.
             var status = new ReplicaMessage.Status(
-                    ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.of());
+                    ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, HoldUps.NONE);
             context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
         }
     }

@@ -4,6 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.operators.plan.ResultInput;
 import dev.braid.platform.Loop;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.site.ResultLog;
 import dev.braid.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -69,8 +70,8 @@ final class DeliveredLog implements ResultLog {
     }
 
     @Override
-    public List<String> waitingFor() {
-        return feed.waitingFor();
+    public HoldUps holdUps() {
+        return feed.holdUps();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.replica.protocol.HoldUps;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,8 +32,8 @@ final class InputFeeds {
             return chain() instanceof VersionChain chain ? chain.oldestKept() : 0;
         }
 
-        List<String> waitingFor() {
-            return chain() instanceof VersionChain chain ? chain.waitingFor() : List.of();
+        HoldUps holdUps() {
+            return chain() instanceof VersionChain chain ? chain.holdUps() : HoldUps.UNKNOWN;
         }
 
         /** As {@link ResultSeries#read}. */

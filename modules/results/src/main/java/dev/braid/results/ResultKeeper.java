@@ -168,6 +168,11 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
         return warnings;
     }
 
+    @Override
+    public List<LateSpell> lateSpells() {
+        return context.spells.ofPastWeek(context.loop.wallMillis());
+    }
+
     private VersionResults versionOf(Query query) {
         Kept present = kept.get(query.id());
         if (present != null) return present.version();
@@ -212,6 +217,7 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
     private void maintain() {
         holdForHistory();
         for (Kept each : kept.values()) each.version().maintain();
+        context.spells.save();
         context.meter.takeSample();
         context.loop.schedule(MAINTENANCE_NANOS, this::maintain);
     }

@@ -53,5 +53,10 @@ public interface Results {
         return false;
     }
 
+    /** Those of the past week, newest first. */
+    default List<LateSpell> lateSpells() {
+        return List.of();
+    }
+
     List<Warning> warnings();
 }

@@ -31,6 +31,7 @@ final class ResultsContext {
     final AnswerBudget answers = new AnswerBudget();
     final WindowCache.Room cached;
     final InputFeeds inputs;
+    final LateSpells spells;
 
     private final Messenger messenger;
     private final Gate gate;
@@ -47,6 +48,7 @@ final class ResultsContext {
         this.streams = new FencedStreams(streams);
         loop = platform.loop();
         cached = new WindowCache.Room(loop);
+        spells = new LateSpells(platform.disk());
         meter = new WorkMeter(loop, () -> {});
         poller = new StatusPoller(loop, messenger, Messenger.Channel.RESULTS);
     }

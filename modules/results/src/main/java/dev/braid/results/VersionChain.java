@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.replica.protocol.HoldUps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -107,7 +108,11 @@ final class VersionChain implements ResultSeries {
 
     @Override
     public List<String> waitingFor() {
-        return versions.isEmpty() ? List.of() : current().waitingFor();
+        return holdUps().sites();
+    }
+
+    HoldUps holdUps() {
+        return versions.isEmpty() ? HoldUps.UNKNOWN : current().holdUps();
     }
 
     @Override

@@ -8,7 +8,9 @@ import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +48,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private final ResultBackfill backfill;
     private final ExpiryMark expired;
     private final Runnable changed;
+    private final WaitLog waits = new WaitLog();
     private final long startNanos;
     private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
     private final Map<NodeId, PeerMessage.Fetch> passedOver = new HashMap<>();
@@ -56,7 +59,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private Query query;
     private @Nullable FrameReceiver receiver;
     private @Nullable String failure;
-    private List<String> waitingFor = List.of();
+    private HoldUps holdUps = HoldUps.UNKNOWN;
     private long next;
     private long brokeOffAt = Query.OPEN;
     private long heldFrom = Long.MAX_VALUE;
@@ -155,8 +158,8 @@ final class VersionResults implements FrameReceiver.Listener {
         return located || complete() || !overdue() || context.loop.nanos() - startNanos > LOCATING_NANOS;
     }
 
-    List<String> waitingFor() {
-        return waitingFor;
+    HoldUps holdUps() {
+        return holdUps;
     }
 
     /** Takes a new catalog's word, and calls nobody. */
@@ -214,7 +217,9 @@ final class VersionResults implements FrameReceiver.Listener {
         Producer stage = context.finalStage(query, next);
         if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
         receiver.lookAhead(CATCH_UP_WINDOWS);
-        waitingFor = context.poller.holdUps(stage, next);
+        holdUps = context.poller.holdUps(stage, next);
+        waits.add(context.loop.wallMillis(), holdUps);
+        noteIfLate(next);
         ReplicaMessage.Status status = context.poller.ask(stage.senders().getFirst(), stage.partition(), next);
         if (status != null && status.next() > next + FAR_WINDOWS)
             skipTo(Math.min(status.next(), query.epochAt(next).endWindow()));
@@ -293,6 +298,7 @@ final class VersionResults implements FrameReceiver.Listener {
     @Override
     public void rendered(long window, byte[] stored) {
         results.addNewest(window, stored);
+        noteIfLate(window);
         skipWindows = 1;
         if (!results.store.full() && !overran) troubleMillis = context.loop.wallMillis();
         skipTo(window + 1);
@@ -327,11 +333,19 @@ final class VersionResults implements FrameReceiver.Listener {
         if (target <= next) return;
         next = target;
         arrivalNanos = context.loop.nanos();
-        waitingFor = List.of();
+        holdUps = HoldUps.UNKNOWN;
         changed.run();
         if (receiver == null) return;
         receiver.skipTo(next);
         receiver.lookAhead(lateByClock() ? CATCH_UP_WINDOWS : LIVE_WINDOWS);
+    }
+
+    /** Windows that were due before this node had the query were read elsewhere, or are a replay. */
+    private void noteIfLate(long window) {
+        long now = context.loop.wallMillis();
+        long due = query.plan().dueMillis(window);
+        if (now - due > Windows.DEADLINE_MILLIS && now - due <= (context.loop.nanos() - startNanos) / 1_000_000)
+            context.spells.note(due + Windows.DEADLINE_MILLIS, now, waits.delayOf(query.name(), window, due, now));
     }
 
     private long end() {

@@ -24,15 +24,8 @@ public sealed interface ReplicaMessage {
      * @param holds whether it has the frame of the window that was asked about
      * @param snapshotWindows how many windows of input weigh as much as its snapshot
      * @param divides whether it gives snapshots to the replicas of other slices, now or once it has its input again
-     * @param waitingFor the sites that hold it up
      */
-    record Status(
-            Partition partition,
-            long next,
-            boolean holds,
-            int snapshotWindows,
-            boolean divides,
-            List<String> waitingFor)
+    record Status(Partition partition, long next, boolean holds, int snapshotWindows, boolean divides, HoldUps holdUps)
             implements ReplicaMessage {
         /** It can't give a snapshot soon. */
         public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
@@ -82,11 +75,11 @@ public sealed interface ReplicaMessage {
         switch (this) {
             case Ask ask -> out.u8(0).varint(ask.window()).varint(ask.replyOn().ordinal());
             case Status status ->
-                out.u8(1)
-                        .varint(status.next())
-                        .u8((status.holds() ? Status.HOLDS : 0) | (status.divides() ? Status.DIVIDES : 0))
-                        .varint(status.snapshotWindows())
-                        .list(status.waitingFor(), WireWriter::text);
+                status.holdUps()
+                        .write(out.u8(1)
+                                .varint(status.next())
+                                .u8((status.holds() ? Status.HOLDS : 0) | (status.divides() ? Status.DIVIDES : 0))
+                                .varint(status.snapshotWindows()));
             case AskPiece ask ->
                 write(out.u8(2), ask.name()).varint(ask.offset()).bool(ask.hurried());
             case Piece piece ->
@@ -120,7 +113,7 @@ public sealed interface ReplicaMessage {
                         (flags & Status.HOLDS) != 0,
                         count(in),
                         (flags & Status.DIVIDES) != 0,
-                        in.list(WireReader::text));
+                        HoldUps.read(in));
             }
             case 2 -> new AskPiece(name(partition, in), count(in), in.bool());
             case 3 -> new Piece(name(partition, in), in.i64(), in.varint(), count(in), count(in), in.bytes());

@@ -7,7 +7,6 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Producer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +137,9 @@ public final class StatusPoller {
         messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
     }
 
-    /** The sites that keep a producer's window from coming. Each call learns from one more stage upstream. */
-    public List<String> holdUps(Producer producer, long window) {
-        if (producer.ingests()) return producer.sites();
+    /** What keeps a producer's window from coming. Each call learns from one more stage upstream. */
+    public HoldUps holdUps(Producer producer, long window) {
+        if (producer.ingests()) return new HoldUps(HoldUps.Kind.SEAL, producer.sites());
         ReplicaMessage.Status best = null;
         boolean pending = false;
         for (NodeId node : Producer.racing(producer.senders())) {
@@ -148,14 +147,16 @@ public final class StatusPoller {
             pending |= pending(node, producer.partition());
             if (status != null && (best == null || nearerDone(status, best))) best = status;
         }
-        if (best == null) return pending ? List.of() : producer.sites();
-        return best.holds() || best.waitingFor().isEmpty() ? producer.sites() : best.waitingFor();
+        if (best == null && pending) return HoldUps.UNKNOWN;
+        if (best == null || best.holds()) return new HoldUps(HoldUps.Kind.NETWORK, producer.sites());
+        return best.holdUps().sites().isEmpty() ? new HoldUps(best.holdUps().kind(), producer.sites()) : best.holdUps();
     }
 
     private static boolean nearerDone(ReplicaMessage.Status one, ReplicaMessage.Status other) {
         if (one.next() != other.next()) return one.next() > other.next();
-        return other.waitingFor().isEmpty()
-                || (!one.waitingFor().isEmpty()
-                        && one.waitingFor().size() < other.waitingFor().size());
+        return other.holdUps().sites().isEmpty()
+                || (!one.holdUps().sites().isEmpty()
+                        && one.holdUps().sites().size()
+                                < other.holdUps().sites().size());
     }
 }

@@ -9,11 +9,11 @@ import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.TrioGroup;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -70,8 +70,8 @@ final class Combiner implements FrameStreams.Source, ZoneInput.Listener {
         context.loop().defer(this::pump);
     }
 
-    void addHoldUps(Set<String> sites) {
-        for (ZoneInput input : inputs) input.addHoldUps(context.poller(), sites);
+    HoldUps holdUps() {
+        return inputs.stream().map(input -> input.holdUps(context.poller())).reduce(HoldUps.NONE, HoldUps::and);
     }
 
     long next() {

@@ -12,7 +12,6 @@ import dev.braid.replica.protocol.ReplicaMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +56,7 @@ public final class Combiners {
                 .findFirst()
                 .orElse(null);
         if (combiner == null) return null;
-        var sites = new TreeSet<String>();
-        combiner.addHoldUps(sites);
         return new ReplicaMessage.Status(
-                partition, combiner.next(), false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.copyOf(sites));
+                partition, combiner.next(), false, ReplicaMessage.Status.NO_SNAPSHOT, false, combiner.holdUps());
     }
 }

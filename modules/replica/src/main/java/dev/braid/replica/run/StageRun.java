@@ -8,6 +8,7 @@ import dev.braid.operators.plan.KeyRange;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.resources.Guessing;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.table.TableFetch;
@@ -278,12 +279,13 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         freezes.add(new Freeze(fromWindow, freezer, taker, missed));
     }
 
-    public List<String> holdUps() {
+    public HoldUps holdUps() {
         var sites = new TreeSet<String>();
-        for (ZoneInput input : inputs)
-            if (input.window() == nextOf(input)) input.addHoldUps(assignment.context.poller(), sites);
         seeds.addHoldUps(sites);
-        return List.copyOf(sites);
+        HoldUps all = sites.isEmpty() ? HoldUps.NONE : new HoldUps(HoldUps.Kind.NETWORK, List.copyOf(sites));
+        for (ZoneInput input : inputs)
+            if (input.window() == nextOf(input)) all = all.and(input.holdUps(assignment.context.poller()));
+        return all;
     }
 
     public void close() {

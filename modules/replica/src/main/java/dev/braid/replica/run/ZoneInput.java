@@ -8,12 +8,12 @@ import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Heap;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.StandInCalls;
 import dev.braid.replica.protocol.StatusPoller;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -251,9 +251,11 @@ final class ZoneInput {
         listener = successor;
     }
 
-    void addHoldUps(StatusPoller poller, Set<String> sites) {
+    HoldUps holdUps(StatusPoller poller) {
+        HoldUps all = HoldUps.NONE;
         for (Slice slice : slices)
-            if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.source(), window - edge.lagWindows()));
+            if (slice.frames.isEmpty()) all = all.and(poller.holdUps(slice.source(), window - edge.lagWindows()));
+        return all;
     }
 
     /** Returns how soon some producer may turn out to be silent. */

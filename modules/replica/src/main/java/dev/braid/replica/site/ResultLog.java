@@ -4,7 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.operators.plan.ResultInput;
-import java.util.List;
+import dev.braid.replica.protocol.HoldUps;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -16,7 +16,7 @@ public interface ResultLog extends SealedLog {
     }
 
     /** The sites that hold up its next window. */
-    List<String> waitingFor();
+    HoldUps holdUps();
 
     void close();
 

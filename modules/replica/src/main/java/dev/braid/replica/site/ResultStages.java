@@ -89,7 +89,7 @@ public final class ResultStages {
                 ask.window() < next,
                 ReplicaMessage.Status.NO_SNAPSHOT,
                 false,
-                reading.log.waitingFor());
+                reading.log.holdUps());
         context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
         return true;
     }

@@ -17,6 +17,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.output.Frame;
 import dev.braid.replica.output.Outlets;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.recovery.Backfill;
 import dev.braid.replica.recovery.RecoveryController;
@@ -362,7 +363,7 @@ public final class StageReplica {
                 spool.has(window),
                 moving ? cost : ReplicaMessage.Status.NO_SNAPSHOT,
                 goesOn && assignment.dividesState() && cost != ReplicaMessage.Status.NO_SNAPSHOT,
-                responsible == null || window == Outlets.NONE ? List.of() : responsible.holdUps());
+                responsible == null || window == Outlets.NONE ? HoldUps.NONE : responsible.holdUps());
     }
 
     private final class Outcomes implements StageRun.Listener {

@@ -15,7 +15,13 @@ class ReplicaMessageTest {
     private static final ReplicaMessage.StateName NAME = new ReplicaMessage.StateName(PARTITION, 98, true, 3, 6);
     private static final List<ReplicaMessage> SAMPLES = List.of(
             new ReplicaMessage.Ask(PARTITION, Long.MAX_VALUE, Messenger.Channel.RESULTS),
-            new ReplicaMessage.Status(PARTITION, 99, true, ReplicaMessage.Status.NO_SNAPSHOT, true, List.of("syd")),
+            new ReplicaMessage.Status(
+                    PARTITION,
+                    99,
+                    true,
+                    ReplicaMessage.Status.NO_SNAPSHOT,
+                    true,
+                    new HoldUps(HoldUps.Kind.SEAL, List.of("syd"))),
             new ReplicaMessage.AskPiece(NAME, 4096, true),
             new ReplicaMessage.NoPiece(NAME, true),
             new ReplicaMessage.Piece(NAME, -5, 99, 5000, 4096, new byte[] {1, 2}));

@@ -55,7 +55,7 @@ class StatusPollerTest {
     @Test
     void aReplicaThatIsAskedNowAndThenGetsTimeToAnswerEachTime() {
         assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isPositive();
-        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, List.of()));
+        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, HoldUps.NONE));
         world.runFor(Duration.ofSeconds(2));
         assertThat(poller.nanosUntilSilent(PRODUCER, 7)).isPositive();
         world.runFor(Duration.ofMillis(600));
@@ -65,7 +65,7 @@ class StatusPollerTest {
     @Test
     void anAnswerFromJustBeforeADeathDoesNotHideIt() {
         poller.nanosUntilSilent(PRODUCER, 5);
-        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, List.of()));
+        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, HoldUps.NONE));
         world.runFor(Duration.ofMillis(400));
         assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isPositive();
         world.runFor(Duration.ofMillis(600));
