@@ -35,6 +35,8 @@ export class App {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pending;
   #closed = false;
+  /** A prefix far down the ranking would open its charts out of sight. */
+  #drawnPrefix = '';
 
   /**
    * @param {Cluster} cluster
@@ -154,6 +156,9 @@ export class App {
     this.#asked.clear();
     this.poll('session', this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
     this.#draw(this);
+    if (this.place.prefix !== this.#drawnPrefix)
+      document.querySelector('.card.prefix')?.scrollIntoView({ block: 'nearest' });
+    this.#drawnPrefix = this.place.prefix;
     for (const [key, source] of this.#sources) {
       if (this.#asked.has(key)) continue;
       source.stop();

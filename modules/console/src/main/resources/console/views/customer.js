@@ -4,7 +4,7 @@ import { overlap, parsePrefix } from '../data/prefixes.js';
 import { ALERTS, deleteRule, flawOf, HOLDINGS, KINDS, LAST_SECONDS, muteRule, RULES } from '../data/rules.js';
 import { html, nothing, repeat } from '../libraries.js';
 import { count, duration, entered, plural, sentence } from './format.js';
-import { editRule, ruleForm } from './rule-form.js';
+import { editRule, newestFirst, ruleForm } from './rule-form.js';
 import { timeline } from './timeline.js';
 
 /** @import { App } from '../app.js' */
@@ -138,7 +138,7 @@ function prefixesCard(app, holdings) {
 /** @param {App} app @param {Rule[]} rules @param {string[] | undefined} holdings */
 function rulesTable(app, rules, holdings) {
   if (!rules.length) return html`<p class="placeholder">You have no rule yet.</p>`;
-  const { shown, note } = searched(app, rules);
+  const { shown, note } = searched(app, newestFirst(app, rules));
   for (const rule of shown)
     if (holdings && !flaws.has(rule)) flaws.set(rule, flawOf(rule, holdings, app.cluster.session.regions));
   return html`

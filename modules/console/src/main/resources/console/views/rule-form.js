@@ -13,6 +13,15 @@ const MOST_SUGGESTED = 200;
 /** A draft ends with its login. @type {WeakMap<App, Draft>} */
 const drafts = new WeakMap();
 
+/** @type {WeakMap<App, string>} */
+const newest = new WeakMap();
+
+/** The rule that was last made here comes first, or a long list would hide it. @param {App} app @param {Rule[]} rules */
+export function newestFirst(app, rules) {
+  const name = newest.get(app);
+  return rules.toSorted((a, b) => Number(b.name === name) - Number(a.name === name));
+}
+
 /** @param {App} app @param {Rule} [existing] */
 export function editRule(app, existing) {
   const first = existing ?? {
@@ -94,6 +103,7 @@ async function save(app, draft, reload) {
   draft.saving = true;
   try {
     await saveRule(app.cluster, draft.rule, draft.isNew ? undefined : draft.first).finally(reload);
+    if (draft.isNew) newest.set(app, draft.rule.name);
     close(app, draft);
     app.attempt(async () => `Saved ${draft.rule.name}`);
   } catch (error) {

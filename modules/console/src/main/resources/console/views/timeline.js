@@ -67,6 +67,7 @@ function timeControls(app, present) {
   const { at } = app.place;
   const shown = at ?? present;
   if (shown === undefined) return html`<div class="controls"></div>`;
+  const isLive = at === undefined;
   const step = (/** @type {number} */ seconds) => () => app.adjust({ at: shown + seconds });
   return html`
     <div class="controls">
@@ -78,11 +79,7 @@ function timeControls(app, present) {
               @change=${(/** @type {Event} */ event) => jump(app, entered(event))}><small>UTC</small>`
       }</span>
       <button aria-label="Next second" ?disabled=${shown >= (present ?? 0)} @click=${step(1)}>›</button>
-      ${
-        at === undefined
-          ? html`<button class="pause" @click=${() => app.go({ at: shown })}>Pause</button>`
-          : html`<button class="pause primary" @click=${() => app.go({ at: undefined })}>Go live</button>`
-      }
+      <button class="pause ${isLive ? '' : 'primary'}" @click=${() => app.go({ at: isLive ? shown : undefined })}>${isLive ? 'Pause' : 'Go live'}</button>
       <button @click=${() => share(app, shown)}>Share</button>
     </div>`;
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
+import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import dev.braid.cli.RealCluster;
 import dev.braid.platform.FreePorts;
@@ -274,6 +275,20 @@ class ConsoleTest {
         tab.page.setViewportSize(800, 500);
         tab.page.keyboard().press("Enter");
         assertThat(tab.page.locator(".prefix h2").boundingBox().y).isBetween(0.0, 450.0);
+    }
+
+    @Test
+    void pausingKeepsTheFocusAndChartsOpenInSight() {
+        ConsolePage tab = openAsAnalyst();
+        tab.page.setViewportSize(1280, 800);
+        tab.page.locator(".pause").press("Enter");
+        tab.awaitText("Paused");
+        assertThat(tab.page.evaluate("document.activeElement.textContent")).isEqualTo("Go live");
+
+        tab.page.addStyleTag(new Page.AddStyleTagOptions().setContent(".ranking { margin-top: 3000px }"));
+        tab.page.locator(".ranking a.address").first().click();
+        tab.await(".prefix canvas");
+        assertThat(tab.page.locator(".prefix h2").boundingBox().y).isBetween(0.0, 750.0);
     }
 
     @Test

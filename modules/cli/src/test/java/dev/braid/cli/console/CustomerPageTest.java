@@ -2,6 +2,7 @@ package dev.braid.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +100,18 @@ class CustomerPageTest extends ScriptedSite {
         tab.press("Save");
         tab.await(".rule-form:has-text('has been changed elsewhere')");
         assertThat(saved("threshold")).isEqualTo("20");
+    }
+
+    @Test
+    void aNewRuleShowsAmongHundreds() {
+        openWithRules(IntStream.range(0, 120).mapToObj(number -> "a" + number).toArray(String[]::new));
+        tab.press("New rule");
+        tab.field("Name").fill("zenith");
+        tab.field("Prefix").fill("10.0.1.0/24");
+        tab.field("Percent lost").fill("7");
+        tab.press("Save");
+        tab.awaitText("Saved zenith");
+        assertThat(tab.page.locator(".rules td.name").first().innerText()).isEqualTo("zenith");
     }
 
     @Test
