@@ -40,6 +40,22 @@ class GuessesTest {
         assertThat(reader.next).isEqualTo(window);
     }
 
+    @Test
+    void aNeighboursBadSecondStopsLargeGuessesButNoSmallOnes() {
+        traffic.stream(400_000, "ams-1", "nyc-1");
+        var small = traffic.stream(300, "ams-2", "nyc-2");
+        var large = traffic.stream(6000, "ams-3", "nyc-2");
+        globe.run(15.9);
+        globe.cap("nyc", "ams", 6, 250);
+        globe.run(1);
+        globe.cap("nyc", "ams", 400, 250);
+        globe.run(10.5);
+        guess("nyc-2", 0);
+        globe.run(0.3);
+        assertThat(small.guessed).hasSize(1);
+        assertThat(large.guessed).isEmpty();
+    }
+
     /** Each reader checks every frame's bytes. */
     @Test
     void guessesThatDifferAndChangeAreNoDisputeAndDelayNothing() {

@@ -59,7 +59,7 @@ public final class Pacer {
         backlogs = metrics.timing("braid_overlay_paced_seconds", "How long live bulk for one bottleneck took to leave");
         metrics.gauge(
                 "braid_overlay_narrow_ways",
-                "Bottlenecks that have lately been full, and so get no guesses",
+                "Bottlenecks that have lately been full, and so get no large guesses",
                 () -> bottlenecks.values().stream()
                         .filter(way -> way.narrow(loop.nanos()))
                         .count());

@@ -29,9 +29,14 @@ public interface Link {
 
     long roundTripNanos();
 
-    /** Whether it can carry bytes that may be of no use. */
-    default boolean hasRoom() {
-        return true;
+    /** Whether the way has lately been shown to have little room. */
+    default boolean narrow() {
+        return false;
+    }
+
+    /** Whether packets wait in a full queue on the way there or back. */
+    default boolean jammed() {
+        return false;
     }
 
     /** The share of packets that are lost while no queue is in sight. */

@@ -127,7 +127,7 @@ public final class Peer implements Link {
         paths.primary.path().bottleneck.tookOver();
     }
 
-    /** Whether the way has lately been shown to have little room. */
+    @Override
     public boolean narrow() {
 
         return paths.primary.path().bottleneck.narrow(links.loop.nanos());
@@ -149,14 +149,9 @@ public final class Peer implements Link {
         return paths.selector.randomLoss(links.loop.nanos());
     }
 
-    /** Whether packets wait in a full queue on the way there or back. */
+    @Override
     public boolean jammed() {
         return paths.primary.path().jammed(links.loop.nanos());
-    }
-
-    @Override
-    public boolean hasRoom() {
-        return !narrow() && !jammed();
     }
 
     public Direct direct() {

@@ -95,7 +95,10 @@ final class Subscriber {
 
     void guess(OfferedFrame guess) {
         Link link = linkToAnswer(guess.window());
-        if (link == null || !link.hasRoom() || !awaits(guess.window())) return;
+        if (link == null || link.jammed() || !awaits(guess.window())) return;
+        // Small frames can't show that a link has room again, so a neighbour's word would stop their guesses for
+        // minutes.
+        if (link.narrow() && !guess.small()) return;
         var transfer = new Transfer(this, guess, true);
         if (guesses.put(guess.window(), transfer) instanceof Transfer former) former.cancel();
         transfer.send(link);
