@@ -31,9 +31,10 @@ public final class CongestionDetector {
 
     /** An acknowledgement has come, and the delays know it. */
     public void answered(long now) {
-        bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos(), now);
+        boolean endIsBusy = blamesBusyEnd(now);
+        bottleneck.answered(endIsBusy ? 0 : delays.newestQueueNanos() - delays.peerStallNanos(), now);
         bottleneck.fetch.sawReversal(delays.reversalNanos(), now);
-        if (reach != Nearness.WORLD) return;
+        if (reach != Nearness.WORLD || endIsBusy) return;
         long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
         long queue = Math.max(
                 node.confirmedQueueNanos(delays, newest, now),
@@ -72,10 +73,19 @@ public final class CongestionDetector {
                     now);
     }
 
+    /**
+     * A busy machine queues packets in every burst, and slowing all that goes to its region would only add to the delay. So there the
+     * cable must first drop some. See journal/stalls-and-queues.md.
+     */
+    private boolean blamesBusyEnd(long now) {
+        long memoryNanos = bottleneck.paced() ? Congestion.REMEMBERED_NANOS : Bottleneck.OVERFLOW_MEMORY_NANOS;
+        return (delays.peerBusy() || node.busy(now)) && bottleneck.sinceOverflowNanos(now) > memoryNanos;
+    }
+
     /** Inside a region, and between machines that stall, a busy process is the likelier cause until packets are dropped. */
     private boolean believesDelay(long now) {
         long stall = Math.max(delays.peerStallNanos(), node.stallMillis() * Nanos.MILLI);
-        return (reach == Nearness.WORLD && stall < STALLING_NANOS)
+        return (reach == Nearness.WORLD && stall < STALLING_NANOS && !blamesBusyEnd(now))
                 || bottleneck.sinceOverflowNanos(now) < Bottleneck.OVERFLOW_MEMORY_NANOS;
     }
 
@@ -104,7 +114,7 @@ public final class CongestionDetector {
 
     /** A full queue drops the tail of a burst, so it shows in the last answers and is then a silence. */
     public void timedOut(Queue<SentPacket> flight, long now) {
-        if (reach != Nearness.WORLD) return;
+        if (reach != Nearness.WORLD || blamesBusyEnd(now)) return;
         if (believesDelay(now)) sawLoss(now);
         if (!bottleneck.queuedLately(now) && nodeState(now) != Congestion.State.OVERFLOWING) return;
         for (SentPacket packet : flight) {

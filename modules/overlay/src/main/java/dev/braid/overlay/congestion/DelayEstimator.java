@@ -26,6 +26,7 @@ public final class DelayEstimator {
     private long step;
     private long reversal;
     private long peerStall;
+    private boolean peerBusy;
 
     public DelayEstimator(long guessNanos, long now) {
         newest = second = third = guessNanos;
@@ -58,6 +59,7 @@ public final class DelayEstimator {
         reversal = (next > 0) == (step > 0) ? 0 : Math.min(Math.abs(next), Math.abs(step));
         step = next;
         newestOneWay = oneWay;
+        peerBusy = ack.busy();
         peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
@@ -111,6 +113,10 @@ public final class DelayEstimator {
     /** How much of a queue may really be a wait for the peer's loop. */
     long peerStallNanos() {
         return peerStall;
+    }
+
+    boolean peerBusy() {
+        return peerBusy;
     }
 
     /** The queue that the newest packet met, believed at once. */

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeConditions {
     private static final long PAUSE_NANOS = 500 * Nanos.MILLI;
+    /** Work comes in a burst each second, so a machine that is half busy is full while the frames come. */
+    private static final double BUSY_LOAD = 0.5;
+
+    private static final long BUSY_MEMORY_NANOS = 10 * Nanos.SECOND;
     private static final int LOSS_SAMPLES = 1000;
     /** Two losses in a run of samples reach this, and one doesn't. */
     private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
@@ -22,10 +26,11 @@ public final class NodeConditions {
     private @Nullable DelayEstimator witness;
     private long witnessedNanos;
     private long witnessedAt;
+    private long busyAt;
 
     NodeConditions(long now) {
         congestion = new Congestion(now);
-        witnessedAt = now - Nanos.AGES;
+        witnessedAt = busyAt = now - Nanos.AGES;
         stalls = new WindowedMax(5 * Nanos.SECOND, now);
     }
 
@@ -47,6 +52,14 @@ public final class NodeConditions {
 
     boolean lossy() {
         return loss > NOTICEABLE_LOSS;
+    }
+
+    public void sampleLoad(double load, long now) {
+        if (load >= BUSY_LOAD) busyAt = now;
+    }
+
+    public boolean busy(long now) {
+        return now - busyAt < BUSY_MEMORY_NANOS;
     }
 
     public void timerRan(long lateNanos, long now) {

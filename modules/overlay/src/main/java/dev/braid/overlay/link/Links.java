@@ -192,6 +192,7 @@ public final class Links {
     public void tick(long lateNanos) {
         long now = loop.nanos();
         conditions.timerRan(lateNanos, now);
+        conditions.sampleLoad(loop.load(), now);
         stalls.tick();
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
         membership.tick();

@@ -74,7 +74,8 @@ final class PacketWriter {
         if (packet != null) {
             var arrivals = new AckTracker(packet);
             arrivals.add(packet, now);
-            arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
+            arrivals.acknowledge(links.conditions.stallMillis(), links.conditions.busy(now), now)
+                    .write(body);
         }
         long cluster = links.membership.cluster();
         if (cluster != Membership.NONE)
@@ -130,7 +131,8 @@ final class PacketWriter {
         for (int i = 0; i < inbound.size() && body.size() + Ack.MAX_BYTES <= Keyring.MAX_BODY_BYTES; i++) {
             AckTracker arrivals = inbound.get(i);
             if (arrivals.owed() && arrivals.back.equals(route))
-                arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
+                arrivals.acknowledge(links.conditions.stallMillis(), links.conditions.busy(now), now)
+                        .write(body);
         }
     }
 }

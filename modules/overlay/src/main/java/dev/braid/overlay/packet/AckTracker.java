@@ -51,10 +51,16 @@ public final class AckTracker {
         return dueAt;
     }
 
-    public Ack acknowledge(int stallMillis, long now) {
+    public Ack acknowledge(int stallMillis, boolean busy, long now) {
         unacknowledged = 0;
         int arrival = Nanos.stamp(newestAt);
         return new Ack(
-                path, newest, received, newestStamp + Nanos.stamp(now) - arrival, arrival - newestStamp, stallMillis);
+                path,
+                newest,
+                received,
+                newestStamp + Nanos.stamp(now) - arrival,
+                arrival - newestStamp,
+                stallMillis,
+                busy);
     }
 }
