@@ -54,13 +54,33 @@ so that was the case below. The campaign now begins an episode only once the age
 
 The price: an HTTP sender's `Braid-Mark` now changes with each receipt, so the node can't take its requests' heads for repeats. A WebSocket sends it only once. That was not measured.
 
+## Stubs again: every receipt, and a witness that needs no sender
+
+That left four silent cases: one-offs had no stub, a busy loop's last 5 ms had none, a member that crashed after hearing one forgot it, and nothing but a sender could show that machines had gone back with their memory.
+I found two more by reading. A receipt that was forwarded had no mark at all, and nor had one in the first moments after a cold start.
+
+Three of them came from one cost: a look-up read a whole window, so it was rationed by guessing at breaks. Now a stub is the stored batch's shard, window and key, which ingest puts into the receipt.
+A member's index answers that at once, so every stub is looked up, and the breaks, the hold of 5 s and the ration of one a second are gone. Only a miss compares with the peers.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| A member crashes before its verdict | Sync what it has heard: that needs a record, and its disk may be the next to go back. Hold the receipt: a verdict can wait for a dead peer. | **The receipt's mark carries the echoed one** until some member has accounted for it. The sender keeps the evidence, and its rule is unchanged. |
+| The cost of the usual echo | A serial number is given again after the memory has gone back. | A loop remembers the ends of the signatures that it gave as a member, for a second or two. It can't remember one whose batch it has forgotten. |
+| A WebSocket echoes only once | | Each message counts as echoing the connection's last mark. Only a node that forwards then asks anybody. |
+| No sender echoes | A gap at each standstill: a clock that goes back with its machine shows none. The placer sees a mark fall: not if the site is cut off until it has passed that. | **Each member leaves its newest mark with a node outside the trio,** once a second. That node replaces it only for a member that names it. This also covers the last moments of volumes. |
+
+A sender's stub could also stop a trio a second time, after the operator had told it to go on from one disk. Marks from before that order are now accounted for.
+
+`SnapshotsTest` takes machines back with their memory by running a second world with the same seed. It has not been tried with real virtual machines.
+
 ## What is left
 
 No design removes this:
 
 | The histories | What every node and sender sees |
 | --- | --- |
-| The power fails at time T. / The trio runs on, its senders end and leave no spool, and all its disks go back to T before the placer has noted a later seal, or with the placer's. | The same bytes, and no message that is later than T. |
+| The power fails at time T, or the machines pause. / The trio runs on, and then goes back to T. Its senders echo nothing, or end and leave no spool. Every other node that heard of a later receipt or seal has gone back or forgotten it, or there is none. | The same bytes, and no message that is later than T. |
 
-These are limits of this design. One-offs get no stub of their own, since a stamped one has no time that its receipt knows. A busy loop's last 5 ms have none. The placer has only marks.
-A member that crashes in the second between hearing a stub and looking it up forgets it, and its sender has moved on. A trio keeps its last eight gaps, until they expire.
+One case is a limit of this design. A witness keeps only its last mark, since what goes back loses its newest batches. But a third member can have that batch and lack an earlier one, if it was away or is still catching up.
+An awaited source's gap then counts as missing, and a sealed batch fails exports. A one-off or a late batch shows nowhere. A sender could keep every mark until a later one says that its window is sealed, but it can't tell when to show them all,
+and a held window makes them thousands. A trio also keeps only its last eight gaps.

@@ -7,6 +7,7 @@ import dev.braid.gateway.http.Request;
 import dev.braid.gateway.inlet.Inlet;
 import dev.braid.platform.Metrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Lets in the batches and heads-ups that one loop reads. */
@@ -38,9 +39,9 @@ final class BatchEndpoint {
 
     private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
         exchange.onNotFound(unknownNames);
-        marks.hear(exchange.mark() instanceof String own ? own : headers.marks());
+        List<MarkEchoes.Echo> echoes = marks.hear(exchange.mark() instanceof String own ? own : headers.marks());
         if (exchange.request().isHeadsUp) headsUps.serve(exchange, pass, headers);
-        else intake.serve(exchange, pass, headers);
+        else intake.serve(exchange, pass, headers, echoes);
     }
 
     void turnedAway(Exchange exchange) {

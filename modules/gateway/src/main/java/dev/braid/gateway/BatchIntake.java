@@ -76,7 +76,7 @@ final class BatchIntake {
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
     }
 
-    void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
+    void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers, List<MarkEchoes.Echo> echoes) {
         StreamDefinition stream = IngestTarget.findStream(backend, headers.stream());
         boolean binary = headers.binary();
         if (binary) checkColumns(headers.columns(), stream);
@@ -89,7 +89,8 @@ final class BatchIntake {
                 sender.noteAnswered();
                 exchange.refuse(tooManyBatches());
             }));
-        exchange.readBody(MOST_BODY_BYTES, body -> enqueue(new Upload(sender, exchange, pass, stream, headers, body)));
+        exchange.readBody(
+                MOST_BODY_BYTES, body -> enqueue(new Upload(sender, exchange, pass, stream, headers, echoes, body)));
     }
 
     long oldestUntakenNanos() {
@@ -164,6 +165,7 @@ final class BatchIntake {
         private final Doorkeeper.Pass pass;
         private final StreamDefinition stream;
         private final BatchHeaders headers;
+        private final List<MarkEchoes.Echo> echoes;
         private final @Nullable String siteInAddress;
         private final boolean binary;
         private final Body body;
@@ -180,12 +182,14 @@ final class BatchIntake {
                 Doorkeeper.Pass pass,
                 StreamDefinition stream,
                 BatchHeaders headers,
+                List<MarkEchoes.Echo> echoes,
                 Body body) {
             this.sender = sender;
             this.exchange = exchange;
             this.pass = pass;
             this.stream = stream;
             this.headers = headers;
+            this.echoes = echoes;
             siteInAddress = headers.site();
             binary = headers.binary();
             this.body = body;
@@ -301,7 +305,7 @@ final class BatchIntake {
                         parsed,
                         headers.failoverMillis(),
                         isBacklog,
-                        answerer(exchange, stream.name(), parsed, bodyBytes, trio, ownTrio, startNanos));
+                        answerer(exchange, echoes, parsed, bodyBytes, ownTrio, startNanos));
             } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
@@ -337,39 +341,36 @@ final class BatchIntake {
     private static SaveOutcome joined(ParsedBatch parsed, SaveOutcome.Saved timed, SaveOutcome.Saved untimed) {
         int timedRows = parsed.batch().rowCount();
         int rows = timed.earlierRows().orElse(timedRows) + untimed.earlierRows().orElse(parsed.rowCount() - timedRows);
-        return rows == parsed.rowCount()
-                ? new SaveOutcome.Saved(timed.lateWindows(), timed.openFromMillis())
-                : new SaveOutcome.Saved(timed.lateWindows(), timed.openFromMillis(), OptionalInt.of(rows));
+        OptionalInt earlierRows = rows == parsed.rowCount() ? OptionalInt.empty() : OptionalInt.of(rows);
+        return new SaveOutcome.Saved(timed.lateWindows(), timed.openFromMillis(), earlierRows, untimed.stub());
     }
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
             Exchange exchange,
-            String stream,
+            List<MarkEchoes.Echo> echoes,
             ParsedBatch parsed,
             int bodyBytes,
-            String trio,
             List<String> ownTrio,
             long startNanos) {
         Runnable letGo = largeParses.hold(parsed, bodyBytes);
         return outcome -> {
             letGo.run();
-            answer(exchange, stream, parsed, trio, ownTrio, outcome, startNanos);
+            answer(exchange, echoes, parsed, ownTrio, outcome, startNanos);
         };
     }
 
     private void answer(
             Exchange exchange,
-            String stream,
+            List<MarkEchoes.Echo> echoes,
             ParsedBatch parsed,
-            String trio,
             List<String> ownTrio,
             SaveOutcome outcome,
             long startNanos) {
         switch (outcome) {
             case SaveOutcome.Saved saved -> {
-                String mark = marks.markOf(
-                        trio, () -> Stub.of(backend.catalog(), stream, parsed.batch(), saved, loop.wallMillis()));
+                String mark = saved.stub() instanceof Stub stub ? marks.give(stub, echoes) : null;
+                exchange.noteMark(mark);
                 exchange.reply(
                         200,
                         Json.CONTENT_TYPE,

@@ -1,84 +1,128 @@
 package dev.braid.gateway;
 
+import dev.braid.cluster.Shard;
 import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.inlet.Inlet;
+import dev.braid.ingest.IngestCondition;
+import dev.braid.ingest.Mark;
 import dev.braid.ingest.Stub;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives senders their trios' high-water marks, and passes on those that they echo, at one loop. A mark reads {@code TRIO:WINDOW:STUB:PROOF},
- * with the {@link Stub} of the newest batch that this loop has answered. It is signed, since one that shows a loss stops its trio.
+ * Gives each receipt its {@link Mark}, and passes on those that senders echo, at one loop. A mark is signed, since one that shows a loss stops
+ * its trio. A receipt's text is {@code TRIO:MARK}, and then each mark of its request that no member has yet accounted for. So the sender keeps
+ * the evidence until it has been weighed, whichever node crashes.
  */
 final class MarkEchoes {
-    private static final int MOST_IN_A_HEADER = 16, MOST_REMEMBERED = 4096;
+    /** A mark that a sender has shown. */
+    static final class Echo {
+        private final String text;
+        private boolean isAccountedFor;
 
-    /** A member may learn of a gap only after it has heard the mark that lies in it, so each is passed on again and again. */
-    private static final long MEMORY_NANOS = 1_000_000_000;
+        private Echo(String text) {
+            this.text = text;
+        }
+    }
 
-    /** Signing and checking a stub for every batch of a busy loop would show, so beyond a burst it makes one in this time. */
-    private static final long STUB_NANOS = 5_000_000, BURST_NANOS = 100_000_000;
+    private static final int MOST_IN_A_HEADER = 32, MOST_CARRIED = 8, MOST_OPEN = 4096;
 
-    private record Given(long window, String stub, Tokens signer, String text, long stubDueNanos) {}
+    /** The end of a mark's signature names it. Those that are known to be sound are remembered for a second or two, in so many slots. */
+    private static final int NAME_CHARS = 8, SLOTS = 1 << 15, EPOCH_SHIFT = 30;
 
     private final Loop loop;
     private final Inlet inlet;
     private final Supplier<Tokens> tokens;
-    private final Map<String, Given> given = new HashMap<>();
-    private final Set<String> passedOn = new HashSet<>();
-    private long rememberedSinceNanos;
+    private final Map<String, Echo> open = new HashMap<>();
+    private long[] sound = {};
 
     MarkEchoes(Loop loop, Inlet inlet, Supplier<Tokens> tokens) {
         this.loop = loop;
         this.inlet = inlet;
         this.tokens = tokens;
-        rememberedSinceNanos = loop.nanos();
     }
 
-    /** Null if this node has no seat in the trio, or no mark yet. The stub is null if the batch has none. */
-    @Nullable
-    String markOf(String trio, Supplier<@Nullable Stub> newest) {
-        long window = inlet.condition().markOf(trio), now = loop.nanos();
-        if (window == 0) return null;
-        Given last = given.get(trio);
-        String stub = last == null ? "" : last.stub;
-        long dueNanos = last == null || now - last.stubDueNanos > BURST_NANOS ? now - BURST_NANOS : last.stubDueNanos;
-        if (now - dueNanos >= 0 && newest.get() instanceof Stub made) {
-            stub = Base64.getUrlEncoder().withoutPadding().encodeToString(made.encode());
-            dueNanos += STUB_NANOS;
+    String give(Stub stub, List<Echo> ofRequest) {
+        IngestCondition condition = inlet.condition();
+        String trio = Shard.trioOf(stub.shard());
+        var mark = new Mark(condition.cluster(), Windows.of(loop.wallMillis()), condition.markOf(trio), stub);
+        String signed = Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(tokens.get().prove(mark.write(new WireWriter(64))));
+        // A member has the batch for as long as it remembers this. A node that forwards can't tell.
+        if (mark.sealedBefore() != 0) remember(signed);
+        String text = trio + ":" + signed;
+        for (int i = 0, carried = 0; i < ofRequest.size() && carried < MOST_CARRIED; i++) {
+            if (ofRequest.get(i).isAccountedFor) continue;
+            text += ":" + ofRequest.get(i).text;
+            carried++;
         }
-        if (last == null || last.window != window || !last.stub.equals(stub) || !last.signer.equals(tokens.get())) {
-            String claim = trio + ":" + window + ":" + stub;
-            last = new Given(
-                    window, stub, tokens.get(), claim + ":" + tokens.get().proofOf(claim), dueNanos);
-            given.put(trio, last);
+        return text;
+    }
+
+    /** Returns those that are yet to be accounted for, oldest first. */
+    List<Echo> hear(@Nullable String header) {
+        if (header == null) return List.of();
+        if (header.indexOf(',') < 0 && header.indexOf(':') == header.lastIndexOf(':') && isRemembered(header))
+            return List.of();
+        var echoes = new ArrayList<Echo>();
+        int left = MOST_IN_A_HEADER;
+        for (String text : header.split(",", MOST_IN_A_HEADER)) {
+            var parts = new ArrayList<>(List.of(text.strip().split(":", MOST_CARRIED + 2)));
+            parts.removeFirst();
+            // Its own mark is newer than those that it carries.
+            Collections.rotate(parts, -1);
+            for (String part : parts) if (left-- > 0 && passOn(part) instanceof Echo echo) echoes.add(echo);
         }
-        return last.text;
+        return echoes;
     }
 
     /** A mark that no secret has signed is passed over, since it may be from before the secret was changed. */
-    void hear(@Nullable String header) {
-        if (header == null) return;
-        if (loop.nanos() - rememberedSinceNanos > MEMORY_NANOS || passedOn.size() >= MOST_REMEMBERED) {
-            passedOn.clear();
-            rememberedSinceNanos = loop.nanos();
-        }
-        if (!passedOn.add(header)) return;
-        for (String mark : header.split(",", MOST_IN_A_HEADER)) {
-            String[] parts = mark.strip().split(":", 4);
-            if (parts.length < 4 || !tokens.get().isProven(parts[0] + ":" + parts[1] + ":" + parts[2], parts[3]))
-                continue;
-            inlet.tell(ingest -> {
-                ingest.echoed(parts[0], Long.parseLong(parts[1]));
-                if (!parts[2].isEmpty())
-                    ingest.echoed(parts[0], Stub.decode(Base64.getUrlDecoder().decode(parts[2])));
-            });
-        }
+    private @Nullable Echo passOn(String text) {
+        if (isRemembered(text)) return null;
+        if (open.get(text) instanceof Echo asked) return asked;
+        if (!(tokens.get().proven(text) instanceof WireReader claim)) return null;
+        var echo = new Echo(text);
+        if (open.size() == MOST_OPEN) return echo;
+        open.put(text, echo);
+        Mark mark = Mark.read(claim);
+        inlet.<Boolean>ask((ingest, answer) -> ingest.echoed(mark, answer), isAccountedFor -> {
+            open.remove(text);
+            echo.isAccountedFor = isAccountedFor;
+            if (isAccountedFor) remember(text);
+        });
+        return echo;
+    }
+
+    private void remember(String text) {
+        if (sound.length == 0) sound = new long[SLOTS];
+        long name = nameOf(text);
+        sound[slotOf(name)] = name + (loop.nanos() >> EPOCH_SHIFT);
+    }
+
+    private boolean isRemembered(String text) {
+        if (sound.length == 0 || text.length() < NAME_CHARS) return false;
+        long name = nameOf(text), age = (loop.nanos() >> EPOCH_SHIFT) - (sound[slotOf(name)] - name);
+        return age == 0 || age == 1;
+    }
+
+    private static long nameOf(String text) {
+        long name = 0;
+        for (int i = text.length() - NAME_CHARS; i < text.length(); i++) name = name << 8 | text.charAt(i);
+        return name * 0x9E3779B97F4A7C15L;
+    }
+
+    private static int slotOf(long name) {
+        return (int) (name >>> 40) & (SLOTS - 1);
     }
 }

@@ -5,73 +5,102 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.inlet.Inlet;
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.Mark;
 import dev.braid.ingest.Stub;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
 import dev.braid.world.World;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Only a mark that the cluster has given reaches a trio. */
+/** Only a mark that the cluster has given reaches a trio, and none is dropped before a member has accounted for it. */
 class MarkEchoesTest {
     private final World world = new World(1);
-    private final List<String> echoed = new ArrayList<>();
+    private final List<Stub> echoed = new ArrayList<>();
+    private final Set<Stub> lost = new HashSet<>();
     private Loop loop;
+
+    @BeforeEach
+    void startALoop() {
+        world.add("node", "node:1", platform -> loop = platform.loop()).start();
+    }
 
     @Test
     void aMarkComesBackAsItWasGivenAndNoOtherDoes() {
-        world.add("node", "node:1", platform -> loop = platform.loop()).start();
-        MarkEchoes marks = signedWith((byte) 1);
-        String ams = marks.markOf("ams", () -> null), second = marks.markOf("ams+2", () -> null);
+        MarkEchoes giver = signedWith(1), marks = signedWith(1);
+        String ams = giver.give(stub("ams", 1), List.of()), second = giver.give(stub("ams+2/3", 2), List.of());
+        assertThat(second).startsWith("ams+2:");
 
-        for (String other : List.of(
-                "",
-                ":::",
-                "ams:x:y",
-                ams.replace(":77", ":78"),
-                "fra" + ams.substring(3),
-                signedWith((byte) 2).markOf("ams", () -> null))) marks.hear(other);
+        String altered = ams.substring(0, 20) + (ams.charAt(20) == 'A' ? 'B' : 'A') + ams.substring(21);
+        for (String other :
+                List.of("", ",", ":::", "ams:x:y", altered, signedWith(2).give(stub("ams", 1), List.of())))
+            assertThat(marks.hear(other)).isEmpty();
         assertThat(echoed).isEmpty();
 
         marks.hear(ams + ", " + second);
         marks.hear(ams + ", " + second);
-        assertThat(echoed).containsExactly("ams 77", "ams+2 77");
-        world.runFor(Duration.ofSeconds(2));
+        assertThat(echoed).containsExactly(stub("ams", 1), stub("ams+2/3", 2));
+        world.runFor(Duration.ofSeconds(3));
         marks.hear(ams + ", " + second);
         assertThat(echoed).hasSize(4);
     }
 
     @Test
-    void itHasTheNewestStubThoughABusyLoopSignsFew() {
-        world.add("node", "node:1", platform -> loop = platform.loop()).start();
-        MarkEchoes marks = signedWith((byte) 1);
-        var given = new LinkedHashSet<String>();
-        for (long millis = 0; millis < 1000; millis++) {
-            var stub = new Stub(1, "m", 2, millis, millis);
-            given.add(marks.markOf("ams", () -> stub));
-            world.runFor(Duration.ofMillis(1));
+    void eachReceiptOfABusyLoopHasTheMarkOfItsOwnBatch() {
+        MarkEchoes giver = signedWith(1), marks = signedWith(1);
+        for (int batch = 0; batch < 1000; batch++) {
+            marks.hear(giver.give(stub("ams", batch), List.of()));
+            assertThat(echoed.getLast()).isEqualTo(stub("ams", batch));
         }
-        assertThat(given).hasSizeBetween(200, 222);
-
-        world.runFor(Duration.ofMillis(100));
-        var last = new Stub(1, "m", 3, 4, 5);
-        marks.markOf("ams", () -> new Stub(1, "m", 2, 4, 5));
-        marks.markOf("ams", () -> last);
-        marks.hear(marks.markOf("ams", () -> null));
-        assertThat(echoed).containsExactly("ams 77", "ams " + last);
     }
 
-    private MarkEchoes signedWith(byte secret) {
+    @Test
+    void aMemberAsksNothingAboutAMarkThatItHasJustGivenThoughAForwarderDoes() {
+        MarkEchoes marks = signedWith(1);
+        marks.hear(marks.give(stub("ams", 1), List.of()));
+        marks.hear(marks.give(stub("forwarded", 2), List.of()));
+        assertThat(echoed).containsExactly(stub("forwarded", 2));
+    }
+
+    @Test
+    void receiptsCarryAMarkUntilItIsAccountedFor() {
+        String mark = signedWith(1).give(stub("ams", 0), List.of());
+        lost.add(stub("ams", 0));
+        for (int batch = 1; batch < 30; batch++) {
+            if (batch < 20) lost.add(stub("ams", batch));
+            echoed.clear();
+            MarkEchoes restarted = signedWith(1);
+            mark = restarted.give(stub("ams", batch), restarted.hear(mark));
+            assertThat(echoed).startsWith(stub("ams", 0)).hasSizeLessThan(10);
+        }
+        lost.clear();
+        MarkEchoes marks = signedWith(1);
+        assertThat(marks.give(stub("ams", 30), marks.hear(mark))).containsOnlyOnce(":");
+    }
+
+    private static Stub stub(String shard, int batch) {
+        return new Stub(shard, 5, new Digest(batch, 0));
+    }
+
+    @SuppressWarnings("unchecked")
+    private MarkEchoes signedWith(int secret) {
         var ingest = (Ingest) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Ingest.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("markOf")) return 77L;
-                    echoed.add(arguments[0] + " " + arguments[1]);
+                    if (method.getName().equals("cluster")) return 9L;
+                    if (method.getName().equals("markOf")) return arguments[0].equals("forwarded") ? 0L : 77L;
+                    Stub stub = ((Mark) arguments[0]).stub();
+                    echoed.add(stub);
+                    ((Consumer<Boolean>) arguments[1]).accept(!lost.contains(stub));
                     return null;
                 });
-        var tokens = new Tokens(List.of(new byte[] {secret}));
+        var tokens = new Tokens(List.of(new byte[] {(byte) secret}));
         return new MarkEchoes(loop, Inlet.direct(ingest), () -> tokens);
     }
 }

@@ -215,6 +215,6 @@ final class Crossings {
         if (!(ofPlaceholder instanceof SaveOutcome.Saved held))
             return new SaveOutcome.Unavailable("the trio that this source moves to can't await it yet");
         long openFrom = Math.max(saved.openFromMillis(), held.openFromMillis());
-        return new SaveOutcome.Saved(saved.lateWindows(), openFrom, saved.earlierRows());
+        return new SaveOutcome.Saved(saved.lateWindows(), openFrom, saved.earlierRows(), saved.stub());
     }
 }

@@ -87,6 +87,19 @@ final class Forwarding {
         } else new Save(trio, shard, offer, reply).begin();
     }
 
+    /** See {@link Ingest#echoed}. */
+    void echo(Trio trio, Mark mark, Consumer<Boolean> isAccountedFor) {
+        String shard = mark.stub().shard();
+        var members = new ArrayList<>(trio.members());
+        Collections.rotate(members, mark.stub().key().hashCode() + (int) (loop.nanos() / RECHECK_NANOS));
+        calls.call(
+                new Calls.Target(takeNext(members, shard), shard, Messenger.Priority.LIVE, RECHECK_NANOS),
+                Calls.Request.ECHO,
+                mark.write(new WireWriter()),
+                in -> isAccountedFor.accept(in.bool()),
+                () -> isAccountedFor.accept(false));
+    }
+
     /** A request that may have been for another trio has been refused or lost here. */
     void noteRefusal() {
         failedAt = readThrough.nowAt();

@@ -67,11 +67,10 @@ public interface Ingest extends IngestCondition {
     /** Passes a heads-up to every member of its source's trio. */
     default void headsUp(String site, HeadsUp headsUp) {}
 
-    /** A sender has shown a {@linkplain #marks mark} that one of the cluster's nodes gave it. */
-    default void echoed(String trio, long mark) {}
-
-    /** The same for a receipt's stub. */
-    default void echoed(String trio, Stub stub) {}
+    /** A witness has shown a mark that one of the cluster's nodes gave it. The reply is false until that is known to show no loss. */
+    default void echoed(Mark mark, Consumer<Boolean> isAccountedFor) {
+        isAccountedFor.accept(true);
+    }
 
     /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
     default void whenTaken(Runnable task) {

@@ -11,6 +11,7 @@ public interface IngestCondition {
             boolean isStartingTogether,
             boolean hasJustWoken,
             long oldestOpenWindow,
+            long cluster,
             SortedMap<String, Long> marks)
             implements IngestCondition {}
 
@@ -34,6 +35,11 @@ public interface IngestCondition {
         return 0;
     }
 
+    /** The cluster's id. */
+    default long cluster() {
+        return 0;
+    }
+
     /** For each of this node's trios, a window before which it has sealed, or 0. A witness of that can show a later loss. */
     default SortedMap<String, Long> marks() {
         return Collections.emptySortedMap();
@@ -44,6 +50,6 @@ public interface IngestCondition {
     }
 
     default IngestCondition copyCondition() {
-        return new Copy(isBeingHedged(), isStartingTogether(), hasJustWoken(), oldestOpenWindow(), marks());
+        return new Copy(isBeingHedged(), isStartingTogether(), hasJustWoken(), oldestOpenWindow(), cluster(), marks());
     }
 }

@@ -25,10 +25,10 @@ final class Outcomes {
     static WireWriter write(SaveOutcome outcome) {
         var out = new WireWriter(32);
         return switch (outcome) {
-            case SaveOutcome.Saved(var late, long openFrom, var earlierRows) -> {
+            case SaveOutcome.Saved(var late, long openFrom, var earlierRows, var stub) -> {
                 out.u8(0).list(late, WireWriter::varint).varint(openFrom).bool(earlierRows.isPresent());
                 earlierRows.ifPresent(out::varint);
-                yield out;
+                yield stub == null ? out.bool(false) : stub.write(out.bool(true));
             }
             case SaveOutcome.Overlaps(long coveredUntil) -> out.u8(1).varint(coveredUntil);
             case SaveOutcome.OutOfTime(var reason, long serverTime) ->
@@ -44,7 +44,8 @@ final class Outcomes {
                 new SaveOutcome.Saved(
                         in.list(WireReader::varint),
                         in.varint(),
-                        in.bool() ? OptionalInt.of(in.bounded(Integer.MAX_VALUE)) : OptionalInt.empty());
+                        in.bool() ? OptionalInt.of(in.bounded(Integer.MAX_VALUE)) : OptionalInt.empty(),
+                        in.bool() ? Stub.read(in) : null);
             case 1 -> new SaveOutcome.Overlaps(in.varint());
             case 2 -> new SaveOutcome.OutOfTime(in.text(), in.varint());
             case 3 -> new SaveOutcome.Overloaded(in.text());

@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import dev.braid.frame.Batch;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** What became of a batch. */
 public sealed interface SaveOutcome {
@@ -11,15 +12,19 @@ public sealed interface SaveOutcome {
      *
      * @param earlierRows how many rows were saved when its request first came, if other columns then made that another number
      */
-    record Saved(List<Long> lateWindows, long openFromMillis, OptionalInt earlierRows) implements SaveOutcome {
-        public Saved(List<Long> lateWindows, long openFromMillis) {
-            this(lateWindows, openFromMillis, OptionalInt.empty());
+    record Saved(
+            List<Long> lateWindows,
+            long openFromMillis,
+            OptionalInt earlierRows,
+            @Nullable Stub stub) implements SaveOutcome {
+        public Saved(List<Long> lateWindows, long openFromMillis, @Nullable Stub stub) {
+            this(lateWindows, openFromMillis, OptionalInt.empty(), stub);
         }
 
         /** The receipt of a stored batch, for another that was made of the same request. */
         public Saved of(Batch stored, Batch offered) {
             if (stored.rowCount() == offered.rowCount()) return this;
-            return new Saved(lateWindows, openFromMillis, OptionalInt.of(stored.rowCount()));
+            return new Saved(lateWindows, openFromMillis, OptionalInt.of(stored.rowCount()), stub);
         }
     }
 

@@ -6,15 +6,19 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.recovery.HighWater;
+import dev.braid.ingest.serve.Intake;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +39,21 @@ final class Seat {
     private final List<LocalShard> further = new ArrayList<>();
 
     private final TrioMember first;
+    private final Witnesses.Deposit deposit;
     private @Nullable JoinedLog log;
-    private @Nullable StubAudit audit;
     private Trio trio;
     private Buckets buckets;
     private boolean hasLostHistory;
     private long mark;
+    private final Set<Long> toldOf = new HashSet<>();
+    private long toldIn;
     private boolean isRetired;
 
     Seat(
             ShardLoops loops,
             Offer.Carrier carrier,
             Consumer<Consumer<Boolean>> catalogCheck,
+            Witnesses witnesses,
             Trio trio,
             Catalog catalog,
             long firstWindow,
@@ -60,6 +67,8 @@ final class Seat {
         first = start(Shard.FIRST, catalog, firstWindow).member();
         if (isFounder) first.recovering.recovery.startAsFounder();
         log = new JoinedLog(first, further);
+        deposit = witnesses.new Deposit(this);
+        deposit.configure(catalog.topology());
         followShards(catalog);
     }
 
@@ -67,6 +76,7 @@ final class Seat {
         trio = next;
         buckets = catalog.topology().site(trio.site()).buckets();
         tell(member -> member.configure(next, catalog));
+        deposit.configure(catalog.topology());
         followShards(catalog);
     }
 
@@ -209,16 +219,34 @@ final class Seat {
         return mark;
     }
 
-    void audit(Stub stub, BiConsumer<Stub, Consumer<ExportOutcome>> exportOfSite) {
-        if (audit == null)
-            audit = new StubAudit(loops.numbered(Shard.FIRST).platform.loop(), this, exportOfSite);
-        if (stub.window() >= first.ledger.firstWindow()) audit.hear(stub);
+    /** See {@link Ingest#echoed}. A high-water mark concerns all shards, and a stub one. */
+    void audit(Mark mark, Consumer<Boolean> isAccountedFor) {
+        if (trio.keepsTables()) isAccountedFor.accept(true);
+        else if (isRetired || !(findShard(mark.stub().shard()) instanceof LocalShard shard))
+            isAccountedFor.accept(false);
+        else {
+            // Only a member that is ready knows the gaps, and it stops the trio before it saves another batch.
+            boolean isJudged = isReady();
+            tellOfHighWater(mark.sealedBefore());
+            shard.ask((member, answer) -> answer.accept(member.audit.accountsFor(mark) && isJudged), isAccountedFor);
+        }
     }
 
-    void noteLossOfBatchSavedIn(long window) {
-        tell(member -> {
-            member.recovering.recovery.noteLossOfBatchSavedIn(window);
-            member.wake();
+    /** Many senders show the same one. It is passed on again each second, since a member may learn of a gap later. */
+    private void tellOfHighWater(long sealedBefore) {
+        long second = Windows.of(first.core.loop.wallMillis());
+        if (second != toldIn) toldOf.clear();
+        toldIn = second;
+        if (sealedBefore != 0 && toldOf.add(sealedBefore)) tell(member -> member.hearHighWater(sealedBefore));
+    }
+
+    /** That of the last new batch which this node has answered. */
+    void newestMark(Consumer<Optional<Mark>> reply) {
+        long cluster = loops.numbered(Shard.FIRST).common.cluster().get();
+        LocalShard.askEach(usedShards(), member -> member.saving.intake.newestReceipt(), receipts -> {
+            Intake.Receipt newest = Collections.max(receipts, Comparator.comparingLong(Intake.Receipt::atMillis));
+            reply.accept(Optional.ofNullable(newest.stub())
+                    .map(stub -> new Mark(cluster, Windows.of(newest.atMillis()), 0, stub)));
         });
     }
 
@@ -235,7 +263,7 @@ final class Seat {
     }
 
     /** After a cold start, the catalog is asked to bear witness first. */
-    void exportNow(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+    private void exportNow(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         long unwitnessedUntil = usedShards().stream()
                 .mapToLong(shard -> shard.state().highWater().unwitnessedUntil())
                 .reduce(0, Math::max);

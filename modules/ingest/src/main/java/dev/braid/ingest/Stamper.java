@@ -190,7 +190,8 @@ final class Stamper {
         }
 
         private void answerAs(Counted counted) {
-            var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window));
+            var stub = new Stub(store.shard(), counted.window, counted.key);
+            var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window), stub);
             if (batch.request() == null) answer(receipt);
             else if (store.find(counted.window, counted.key) instanceof Entry entry
                     && store.content(entry) instanceof Content held) answer(receipt.of(store.batch(held), batch));

@@ -63,6 +63,8 @@ public final class TrioIngest implements Ingest {
     private static final long EXPIRY_NANOS = 60_000_000_000L;
     private static final long CATALOG_CHECK_NANOS = 20_000_000, STALL_CHECK_NANOS = 250_000_000;
 
+    final Witnesses witnesses;
+
     private final Loop loop;
     private final Disk disk;
     private final LogBudget budget;
@@ -105,6 +107,7 @@ public final class TrioIngest implements Ingest {
                 this::serve);
         loops = new ShardLoops(ownLoop, messengers);
         forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
+        witnesses = new Witnesses(loop, self, ownLoop.calls);
     }
 
     /** Call before the first catalog. */
@@ -138,23 +141,16 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void echoed(String trio, long mark) {
-        if (seats.get(trio) instanceof Seat seat)
-            seat.tell(member -> {
-                member.recovering.recovery.hearSender(mark);
-                member.wake();
-            });
+    public long cluster() {
+        return ownLoop.common.cluster().get();
     }
 
     @Override
-    public void echoed(String trio, Stub stub) {
-        if (seats.get(trio) instanceof Seat seat
-                && !seat.trio().keepsTables()
-                && stub.formedIn() == Objects.requireNonNull(catalog).firstInput())
-            seat.audit(
-                    stub,
-                    (lost, reply) -> export(
-                            seat.trio().site(), lost.stream(), lost.window(), lost.window(), false, true, reply));
+    public void echoed(Mark mark, Consumer<Boolean> isAccountedFor) {
+        if (catalog == null) isAccountedFor.accept(false);
+        else if (mark.cluster() != cluster() || !isOpened(mark.trio())) isAccountedFor.accept(true);
+        else if (seats.get(mark.trio()) instanceof Seat seat) seat.audit(mark, isAccountedFor);
+        else forwarding.echo(catalog.topology().trio(mark.trio()), mark, isAccountedFor);
     }
 
     @Override
@@ -225,7 +221,15 @@ public final class TrioIngest implements Ingest {
                 trio.name(),
                 held != null
                         ? held
-                        : new Seat(loops, this::carry, catalogCheck, trio, next, feed.firstWindow(), isFounder));
+                        : new Seat(
+                                loops,
+                                this::carry,
+                                catalogCheck,
+                                witnesses,
+                                trio,
+                                next,
+                                feed.firstWindow(),
+                                isFounder));
     }
 
     private void leave(Trio trio, Seat seat, Catalog next) {
@@ -367,25 +371,11 @@ public final class TrioIngest implements Ingest {
     @Override
     public void export(
             String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
-        export(site, stream, first, last, withArrivals, false, reply);
-    }
-
-    private void export(
-            String site,
-            String stream,
-            long first,
-            long last,
-            boolean withArrivals,
-            boolean isForAudit,
-            Consumer<ExportOutcome> reply) {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
         List<Trio> trios = openTrios(site);
         for (Trio trio : trios) {
             if (seats.get(trio.name()) instanceof Seat seat)
-                parts.add(opened -> {
-                    if (isForAudit) seat.exportNow(stream, first, last, withArrivals, opened);
-                    else seat.export(stream, first, last, withArrivals, opened);
-                });
+                parts.add(opened -> seat.export(stream, first, last, withArrivals, opened));
             else parts.add(opened -> forwarding.export(trio, trios.size(), stream, first, last, withArrivals, opened));
         }
         if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet(findSite(site) == null ? UNKNOWN : NOT_OPENED));
@@ -632,6 +622,7 @@ public final class TrioIngest implements Ingest {
     private void serve(NodeId from, String name, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
         Seat seat = seats.get(Shard.trioOf(name));
         if (request == Calls.Request.READ_THROUGH) readThrough.refresh(() -> reply.accept(forwarding.testify(name)));
+        else if (request == Calls.Request.WITNESS) reply.accept(witnesses.serve(from, name, in));
         else if (seat != null && seat.findShard(name) instanceof LocalShard shard)
             switch (request) {
                 case PARCEL -> reply.accept(forwarding.parcels.receive(in));
@@ -642,6 +633,7 @@ public final class TrioIngest implements Ingest {
                                     new WireWriter().bool(member.recovering.isStoring() && member.peers.anyStoring())),
                             reply);
                 case HEADS_UP -> shard.serve((member, _) -> member.closing.headsUp(HeadsUp.read(in)), reply);
+                case ECHO -> seat.audit(Mark.read(in), answer -> reply.accept(new WireWriter().bool(answer)));
                 case MOVE -> shard.serve((member, answer) -> answer.accept(member.saving.moves.answer(in)), reply);
                 case EXPORT ->
                     forwarding.serveExport(seat, openTrios(seat.trio().site()).size(), in, reply);

@@ -63,6 +63,7 @@ final class TrioMember implements TrioPeer.Handler {
     final SealedWindows sealed;
     final Exports exports;
     final Retention retention;
+    final StubAudit audit;
 
     private final Loop loop;
     private final NodeId self;
@@ -118,6 +119,7 @@ final class TrioMember implements TrioPeer.Handler {
         pages = new PageServer(store);
         retention = new Retention(loop.clock(), core.admission, store, ledger, sealed, on.budget);
         scrubber = new Scrubber(loop, store);
+        audit = new StubAudit(core, recovering);
     }
 
     void start() {
@@ -171,6 +173,7 @@ final class TrioMember implements TrioPeer.Handler {
         withdraw();
         sealed.retire();
         retention.retire();
+        audit.retire();
         indexRoom.set(0);
     }
 
@@ -200,6 +203,10 @@ final class TrioMember implements TrioPeer.Handler {
         else saving.save(offer, reply);
     }
 
+    void hearHighWater(long mark) {
+        if (recovering.recovery.hearSender(mark)) wake();
+    }
+
     void noteParsed(Digest fingerprint, Label batch) {
         saving.parsedBodies.note(fingerprint, batch);
     }
@@ -221,7 +228,7 @@ final class TrioMember implements TrioPeer.Handler {
         return !trioHasStarted;
     }
 
-    /** Some shard of the trio has lost its recovering.history. */
+    /** Some shard of the trio has lost its history. */
     void refuseAsLost(Offer offer, Consumer<SaveOutcome> reply) {
         closing.witness.refused(offer.source());
         reply.accept(new SaveOutcome.Unavailable(MemberRecovery.LOST));

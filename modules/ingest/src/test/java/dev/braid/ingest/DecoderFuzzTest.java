@@ -38,7 +38,8 @@ class DecoderFuzzTest {
         fuzz(greeting::write, Greeting::read);
         fuzz(
                 out -> out.raw(
-                        Outcomes.write(new SaveOutcome.Saved(List.of(5L), 9)).toBytes()),
+                        Outcomes.write(new SaveOutcome.Saved(List.of(5L), 9, new Stub("ams", 5, Digest.of("key"))))
+                                .toBytes()),
                 Outcomes::readSave);
         fuzz(out -> Outcomes.write(out, saved), Outcomes::readSavedBatch);
     }

@@ -152,8 +152,8 @@ class OneOffTest {
     @Test
     void aKeyIsRememberedByEveryMemberAcrossRestarts() {
         long sent = site.window();
-        SaveOutcome first = site.save(0, oneOff("{}", "a"));
-        assertThat(first).isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(sent)));
+        var first = (SaveOutcome.Saved) site.save(0, oneOff("{}", "a"));
+        assertThat(first).isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(sent), first.stub()));
         site.machine(1).losePower();
         site.run(200_000).machine(1).start();
         site.run(10_000);
@@ -174,7 +174,9 @@ class OneOffTest {
         site.run(10_000);
         for (int node = 0; node < 3; node++)
             assertThat(site.save(node, oneOff("{}", "a")))
-                    .isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(held)));
+                    .usingRecursiveComparison()
+                    .ignoringFields("stub")
+                    .isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(held), null));
     }
 
     @Test

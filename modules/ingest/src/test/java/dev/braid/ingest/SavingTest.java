@@ -21,8 +21,9 @@ class SavingTest {
 
     @Test
     void aReceiptSaysFromWhenTheSourceIsAwaited() {
-        assertThat(site.save(0, TestSite.batch("a", now - 100, now, false, 0)))
-                .isEqualTo(new SaveOutcome.Saved(List.of(), Windows.startMillis(site.window())));
+        var receipt = (SaveOutcome.Saved) site.save(0, TestSite.batch("a", now - 100, now, false, 0));
+        assertThat(receipt)
+                .isEqualTo(new SaveOutcome.Saved(List.of(), Windows.startMillis(site.window()), receipt.stub()));
     }
 
     @Test

@@ -59,7 +59,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     final List<Consumer<SaveOutcome>> unanswered = new CopyOnWriteArrayList<>();
     final List<Warning> warnings = new CopyOnWriteArrayList<>();
     final long firstWindow = Windows.of(System.currentTimeMillis()) - 100;
-    volatile SaveOutcome saveOutcome = new SaveOutcome.Saved(List.of(7L), 8000);
+    volatile SaveOutcome saveOutcome = new SaveOutcome.Saved(List.of(7L), 8000, null);
     volatile ExportOutcome exportOutcome;
     final AtomicInteger exportsOpened = new AtomicInteger();
     volatile List<byte[]> secrets;

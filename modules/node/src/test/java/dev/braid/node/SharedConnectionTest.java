@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Batches as the messages of a WebSocket, from the JDK's client and from Braid's. */
 @Timeout(120)
 class SharedConnectionTest {
-    private static final SaveOutcome SAVED = new SaveOutcome.Saved(List.of(), 0);
+    private static final SaveOutcome SAVED = new SaveOutcome.Saved(List.of(), 0, null);
 
     private final HttpClient http = HttpClient.newHttpClient();
     private final BlockingQueue<String> replies = new LinkedBlockingQueue<>();

@@ -38,7 +38,7 @@ class UnrulyClientsTest {
     @AfterEach
     void othersAreStillServed() throws Exception {
         for (Wire wire : open) wire.close();
-        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0, null);
         TestNode.await(
                 "a receipt", () -> node.call("POST", BATCHES, INGEST, batch(1)).status() == 200);
         TestNode.await("all bodies released", () -> node.metric("braid_http_body_bytes") == 0);
@@ -137,8 +137,10 @@ class UnrulyClientsTest {
         for (int rows = 0; rows < 8; rows++) wire.request("POST", BATCHES, INGEST, batch(rows));
         wire.request("GET", "/ready", null, "");
         TestNode.await("all wait for their receipts", () -> node.member.unanswered.size() == 8);
-        node.onLoop(() ->
-                node.member.unanswered.reversed().forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0))));
+        node.onLoop(() -> node.member
+                .unanswered
+                .reversed()
+                .forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0, null))));
         for (int rows = 0; rows < 8; rows++) assertThat(wire.reply().body()).startsWith("{\"saved\":" + rows + ",");
         assertThat(wire.reply().body()).contains("ready");
     }
@@ -174,11 +176,13 @@ class UnrulyClientsTest {
         Wire deaf = connect();
         for (int i = 0; i < 60; i++) deaf.request("POST", BATCHES, INGEST, bad);
         TestNode.await("all wait for their receipts", () -> node.member.unanswered.size() == 60);
-        node.onLoop(() ->
-                node.member.unanswered.reversed().forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0))));
+        node.onLoop(() -> node.member
+                .unanswered
+                .reversed()
+                .forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0, null))));
         assertThat(node.metric("braid_http_replies_total{status=\"503\"}")).isGreaterThan(40);
 
-        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0, null);
         TestNode.await(
                 "another's long receipt",
                 () -> node.call("POST", BATCHES, INGEST, bad).status() == 200);
@@ -190,7 +194,7 @@ class UnrulyClientsTest {
         node.member.saveOutcome = null;
         connect().request("POST", BATCHES, INGEST, batch(125_000));
         TestNode.await("the first to be held", () -> node.member.unanswered.size() == 1);
-        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0, null);
         Wire.Reply refused = node.call("POST", BATCHES, INGEST, batch(20_000));
         assertThat(refused.status()).isEqualTo(429);
         assertThat(refused.headers()).containsKey("retry-after");
@@ -272,7 +276,7 @@ class UnrulyClientsTest {
         node.member.saveOutcome = null;
         Wire wire = connect().request("POST", BATCHES, INGEST, batch(2));
         TestNode.await("the first waits", () -> node.member.unanswered.size() == 1);
-        var receipt = new SaveOutcome.Saved(List.of(), 0);
+        var receipt = new SaveOutcome.Saved(List.of(), 0, null);
         node.member.saveOutcome = receipt;
         for (int i = 0; i < 100; i++) wire.request("POST", BATCHES, INGEST, batch(1));
         TestNode.await("all are saved", () -> node.member.saved.size() == 101);
@@ -334,7 +338,7 @@ class UnrulyClientsTest {
         for (int i = 0; i < 70; i++) wire.request("POST", BATCHES, INGEST, batch(1));
         TestNode.await("ingest is told", () -> node.member.turnedAway && node.member.saved.size() == 64);
         node.onLoop(() -> {
-            node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+            node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0, null);
             node.member.unanswered.forEach(reply -> reply.accept(node.member.saveOutcome));
         });
         for (int i = 0; i < 70; i++) assertThat(wire.reply().status()).isEqualTo(200);

@@ -6,11 +6,13 @@ import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.ingest.Mark;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.Stub;
 import dev.braid.platform.Warning;
 import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -156,7 +158,7 @@ class LostSealsTest extends TableScenario {
         world.runFor(Duration.ofMillis(1500 - world.millis() % 1000));
         var snapshots = members.stream().map(member -> member.disk().copy()).toList();
         long mark = mark();
-        Stub stub = save();
+        Mark stub = save();
         assertThat(mark()).isEqualTo(mark);
         members.forEach(Machine::losePower);
         for (int i = 0; goesBack && i < 3; i++) members.get(i).disk().restore(snapshots.get(i));
@@ -172,7 +174,7 @@ class LostSealsTest extends TableScenario {
     @Test
     void noExportIsQuickerThanASenderThatTriesEverySecond() {
         var snapshots = members.stream().map(member -> member.disk().copy()).toList();
-        Stub stub = save();
+        Mark stub = save();
         members.forEach(Machine::losePower);
         for (int i = 0; i < 3; i++) members.get(i).disk().restore(snapshots.get(i));
         world.runFor(Duration.ofSeconds(5));
@@ -182,23 +184,19 @@ class LostSealsTest extends TableScenario {
                 .isTrue();
         world.after(Duration.ofSeconds(1), () -> echo(stub));
 
-        assertThat(export(ids.getFirst(), Windows.of(stub.coveredMillis()))).isInstanceOf(ExportOutcome.NotYet.class);
+        assertThat(export(ids.getFirst(), stub.stub().window())).isInstanceOf(ExportOutcome.NotYet.class);
     }
 
     /** To its nodes, that is a standstill in which a batch was saved elsewhere. Their clocks may or may not go back too. */
     @ParameterizedTest
     @CsvSource({"true, 5", "true, 0", "false, 5", "false, 0"})
     void andMachinesThatGoBackWithTheirMemoryFromAPause(boolean goesBack, int secondsThatTheirClocksSee) {
-        Stub saved = save();
+        Mark saved = save();
         echo(saved);
         world.runFor(Duration.ofSeconds(10));
-        Stub later = save();
-        Stub stub = new Stub(
-                later.formedIn(),
-                later.stream(),
-                later.source(),
-                later.coveredMillis() + (goesBack ? 2000 : 0),
-                later.givenMillis() + 2000);
+        Mark later = save();
+        var unknown = new Stub(later.stub().shard(), later.stub().window() + 2, new Digest(1, 2));
+        Mark stub = new Mark(later.cluster(), later.givenIn() + 2, 0, goesBack ? unknown : later.stub());
         members.forEach(Machine::pause);
         world.runFor(Duration.ofSeconds(secondsThatTheirClocksSee));
         members.forEach(Machine::resume);
@@ -207,15 +205,15 @@ class LostSealsTest extends TableScenario {
         assertIsLost(stub, goesBack);
     }
 
-    private void assertIsLost(Stub stub, boolean isLost) {
+    private void assertIsLost(Mark stub, boolean isLost) {
         world.runFor(Duration.ofSeconds(10));
         assertThat(warningsAfterAStart().contains("ingest-history-lost")).isEqualTo(isLost);
         for (NodeId member : ids)
-            assertThat(export(member, Windows.of(stub.coveredMillis())))
+            assertThat(export(member, stub.stub().window()))
                     .isInstanceOf(isLost ? ExportOutcome.NotYet.class : ExportOutcome.Pages.class);
     }
 
-    private Stub save() {
+    private Mark save() {
         var rows = new Rows(cluster.catalog().findStream("measurements").schema());
         var batch = Batch.of("witness", world.millis(), world.millis() + 10, true, rows);
         var replies = new ArrayList<SaveOutcome>();
@@ -226,13 +224,16 @@ class LostSealsTest extends TableScenario {
                         .save("s2", "measurements", batch, 0, replies::add));
         assertThat(world.runUntil(() -> !replies.isEmpty(), Duration.ofMillis(300)))
                 .isTrue();
-        return Stub.of(
-                cluster.catalog(), "measurements", batch, (SaveOutcome.Saved) replies.getFirst(), world.millis());
+        return new Mark(clusterId(), Windows.of(world.millis()), 0, ((SaveOutcome.Saved) replies.getFirst()).stub());
     }
 
-    private void echo(Stub stub) {
+    private long clusterId() {
+        return cluster.running(ids.getFirst()).member().ingest().cluster();
+    }
+
+    private void echo(Mark mark) {
         members.getFirst()
-                .run(() -> cluster.running(ids.getFirst()).member().ingest().echoed("s2", stub));
+                .run(() -> cluster.running(ids.getFirst()).member().ingest().echoed(mark, _ -> {}));
     }
 
     private long mark() {
@@ -241,9 +242,9 @@ class LostSealsTest extends TableScenario {
         return mark;
     }
 
+    /** Its stub says nothing. */
     private void echo(long mark) {
-        members.getFirst()
-                .run(() -> cluster.running(ids.getFirst()).member().ingest().echoed("s2", mark));
+        echo(new Mark(clusterId(), 0, mark, new Stub("s2", 0, new Digest(0, 0))));
         world.runFor(Duration.ofSeconds(1));
     }
 

@@ -79,20 +79,21 @@ public final class Tokens {
         return token.limitedTo(in.list(WireReader::text), in.remaining() == 0 ? null : in.text());
     }
 
-    /** A short signature of a text that a client is to hand back. */
-    public String proofOf(String claim) {
-        return proofOf(claim, proofKeys.getFirst());
+    /** Adds a short signature to what a client is to hand back. */
+    public byte[] prove(WireWriter claim) {
+        return claim.raw(proofKeys.getFirst().of(claim.toBytes()), 0, PROOF_BYTES)
+                .toBytes();
     }
 
-    public boolean isProven(String claim, String proof) {
-        byte[] shown = proof.getBytes(StandardCharsets.UTF_8);
-        return proofKeys.stream()
-                .anyMatch(key -> MessageDigest.isEqual(proofOf(claim, key).getBytes(StandardCharsets.UTF_8), shown));
-    }
-
-    private static String proofOf(String claim, Hmac key) {
-        byte[] signature = key.of(claim.getBytes(StandardCharsets.UTF_8));
-        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(signature, PROOF_BYTES));
+    /** The claim, if a text is what {@link #prove} made of it, in Base64. */
+    public @Nullable WireReader proven(String text) {
+        byte[] bytes = fromBase64(text);
+        if (bytes.length <= PROOF_BYTES) return null;
+        byte[] claim = Arrays.copyOf(bytes, bytes.length - PROOF_BYTES);
+        byte[] proof = Arrays.copyOfRange(bytes, claim.length, bytes.length);
+        for (Hmac key : proofKeys)
+            if (MessageDigest.isEqual(Arrays.copyOf(key.of(claim), PROOF_BYTES), proof)) return new WireReader(claim);
+        return null;
     }
 
     private byte @Nullable [] keyOf(byte[] bytes) {
@@ -104,10 +105,14 @@ public final class Tokens {
     }
 
     private static byte[] decode(String text) {
+        return text.startsWith(TokenNames.PREFIX)
+                ? fromBase64(text.substring(TokenNames.PREFIX.length()))
+                : new byte[0];
+    }
+
+    private static byte[] fromBase64(String text) {
         try {
-            return text.startsWith(TokenNames.PREFIX)
-                    ? Base64.getUrlDecoder().decode(text.substring(TokenNames.PREFIX.length()))
-                    : new byte[0];
+            return Base64.getUrlDecoder().decode(text);
         } catch (IllegalArgumentException _) {
             return new byte[0];
         }

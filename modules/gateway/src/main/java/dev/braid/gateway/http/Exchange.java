@@ -30,7 +30,7 @@ public final class Exchange {
     final long number;
 
     @Nullable
-    String mark;
+    String mark, givenMark;
 
     private final HttpConnection connection;
     private final Request request;
@@ -70,6 +70,11 @@ public final class Exchange {
     /** The {@code Braid-Mark} that it has in place of its {@link #request}'s, which it shares with others. */
     public @Nullable String mark() {
         return mark;
+    }
+
+    /** A WebSocket's messages have no headers, so they count as echoing the mark of its last receipt. */
+    public void noteMark(@Nullable String ofReceipt) {
+        givenMark = ofReceipt;
     }
 
     /** A random number that the requests of one connection share. */

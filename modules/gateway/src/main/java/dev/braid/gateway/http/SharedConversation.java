@@ -47,6 +47,7 @@ final class SharedConversation implements Conversation {
     private Request binaryRequest;
     private final Request headsUpRequest;
     private long begun;
+    private @Nullable String mark;
 
     /** Those on the loops that it has left count too. */
     private AtomicInteger unanswered = new AtomicInteger();
@@ -99,6 +100,7 @@ final class SharedConversation implements Conversation {
     public void answered(Exchange exchange) {
         exchanges.remove(exchange);
         unanswered.decrementAndGet();
+        if (exchange.givenMark != null) mark = exchange.givenMark;
         if (exchange.takeReply() instanceof Exchange.Reply reply) write(exchange.number, reply);
         if (exchange.endsConnection()) close(NORMAL_CLOSURE, "");
     }
@@ -113,6 +115,7 @@ final class SharedConversation implements Conversation {
     public Conversation handOver(HttpConnection next) {
         var sequel = new SharedConversation(next, textRequest, binaryType, headerCheck);
         sequel.begun = begun;
+        sequel.mark = mark;
         sequel.unanswered = unanswered;
         return sequel;
     }
@@ -205,6 +208,7 @@ final class SharedConversation implements Conversation {
 
     private void beginMessage(WebSocketFrames.Header header, Request request) {
         var exchange = new Exchange(connection, request, begun++, header.last() ? header.length() : -1);
+        exchange.mark = mark;
         incoming = exchange;
         frame = header;
         exchanges.add(exchange);

@@ -34,7 +34,11 @@ public final class Calls implements Caller {
         /** Whether a member could take a batch now. */
         STORING,
         /** A heads-up that has reached a node outside its source's trio. */
-        HEADS_UP;
+        HEADS_UP,
+        /** A mark that a sender has shown to a node outside its trio. */
+        ECHO,
+        /** A member leaves a mark with a node outside its trio. */
+        WITNESS;
 
         /** Whether only the members of one shard ask it of each other, on that shard's loop. */
         public boolean isBetweenPeers() {

@@ -168,12 +168,13 @@ public final class Recovery {
         excuse = Excuse.SUCCESSOR;
     }
 
-    /** A sender has echoed a mark of this trio's. */
-    public void hearSender(long mark) {
-        if (mark <= brief.countsFrom) return;
+    /** A sender has echoed a mark of this trio's. True if that has shown a loss. */
+    public boolean hearSender(long mark) {
+        if (mark <= brief.countsFrom) return false;
         if (!isReady()) sendersMark = Math.max(sendersMark, mark);
         judge(mark);
         refill.highWater.hearSender(mark);
+        return keepsResealedWindows();
     }
 
     /** Others may have been lost until the start that followed, or with no such start until the present. */

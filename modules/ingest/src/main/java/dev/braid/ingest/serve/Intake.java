@@ -7,6 +7,7 @@ import dev.braid.frame.SameRows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.Stub;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.link.Pulse;
@@ -58,6 +59,8 @@ public final class Intake {
     /** A batch that a source has sent. */
     private record Offer(Label label, Content content, Batch.Kin kin) {}
 
+    public record Receipt(@Nullable Stub stub, long atMillis) {}
+
     private final Loop loop;
     private final Pulse pulse;
     private final Disputes disputes;
@@ -70,6 +73,7 @@ public final class Intake {
     private final Receipts receipts;
     private final Map<String, Digest> streamDigests = new HashMap<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
+    private Receipt newest = new Receipt(null, 0);
     private int vouching;
     private int repeatScore;
     /** Comparing a large batch takes as much memory as parsing it, so it is done for one at a time. */
@@ -190,6 +194,11 @@ public final class Intake {
         else receipts.await(stored.label(), content, repeat, reply);
     }
 
+    /** Of a batch that was new here. */
+    public Receipt newestReceipt() {
+        return newest;
+    }
+
     /** Whether many of the last requests were for batches that were here already. */
     public boolean isBeingHedged() {
         return repeatScore > HEDGED_SCORE;
@@ -279,7 +288,8 @@ public final class Intake {
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
             long openFrom = roster.promise(stored.label(), ledger.closedBefore());
-            reply.accept(new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom)));
+            reply.accept(
+                    new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom), Stub.of(store.shard(), batch)));
         } else if (!content.isLarge()) await(stored, offer, repeat, reply);
         else if (store.content(stored) instanceof Content inPieces)
             await(stored, new Offer(batch, inPieces, offer.kin), repeat, reply);
@@ -288,8 +298,10 @@ public final class Intake {
 
     private void await(Entry stored, Offer offer, boolean repeat, Consumer<SaveOutcome> reply) {
         receipts.await(stored.label(), offer.content, repeat, outcome -> {
-            if (outcome instanceof SaveOutcome.Saved saved
-                    && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
+            if (outcome instanceof SaveOutcome.Saved saved) {
+                if (saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
+                if (!repeat) newest = new Receipt(saved.stub(), loop.wallMillis());
+            }
             if (outcome instanceof SaveOutcome.Overlaps) save(offer, false, reply);
             else reply.accept(outcome);
         });

@@ -1,6 +1,7 @@
 package dev.braid.ingest.serve;
 
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.Stub;
 import dev.braid.ingest.arrival.Announcer;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Copies;
@@ -102,6 +103,7 @@ public final class Receipts {
     }
 
     private final Loop loop;
+    private final String shard;
     private final Pulse pulse;
     private final TrioPeers peers;
     private final Log log;
@@ -155,6 +157,7 @@ public final class Receipts {
             Agreement agreement,
             Announcer announcer) {
         loop = platform.loop();
+        this.shard = shard;
         this.pulse = pulse;
         this.peers = peers;
         this.log = log;
@@ -320,7 +323,7 @@ public final class Receipts {
             // A batch that was first stored long ago promises nothing about the windows that closed since.
             long openFrom = roster.promise(batch.label, onTimeFrom);
             batch.savedOnTime = late.isEmpty();
-            answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
+            answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom), Stub.of(shard, batch.label)));
         }
         endorse();
         for (TrioPeer peer : peers) tellOfReceipts(peer);

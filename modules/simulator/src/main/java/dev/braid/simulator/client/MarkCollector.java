@@ -3,9 +3,12 @@ package dev.braid.simulator.client;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.Mark;
 import dev.braid.ingest.Stub;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,36 +34,26 @@ public final class MarkCollector {
         for (Trio trio : cluster.topology.trios()) {
             NodeId member = dice.one(trio.members());
             if (cluster.running(member) instanceof SimulatedCluster.Running running)
-                running.loop().schedule(0, () -> {
-                    visit(running.member().ingest(), trio.name());
-                    showStub(running.member().ingest(), trio);
-                });
+                running.loop().schedule(0, () -> visit(running.member().ingest(), trio));
         }
         cluster.world.after(STEP, this::start);
     }
 
-    /** It says that it is from some time in the last minute, so that many are looked up. */
-    private void showStub(Ingest ingest, Trio trio) {
+    /** The stub may be another trio's, which this node then asks. */
+    private void visit(Ingest ingest, Trio trio) {
+        List<Long> given = marks.computeIfAbsent(trio.name(), _ -> new ArrayList<>());
+        long mark = ingest.markOf(trio.name());
+        if (mark != 0 && !given.contains(mark)) given.add(mark);
+        var expired = new Stub(trio.name(), 0, new Digest(0, 0));
+        if (!given.isEmpty())
+            for (long sealedBefore : List.of(given.getLast(), dice.one(given)))
+                ingest.echoed(new Mark(ingest.cluster(), 0, sealedBefore, expired), _ -> {});
         if (sources.isEmpty()) return;
         List<SentBatch> batches = dice.one(sources).batches;
         if (batches.isEmpty()) return;
-        SentBatch sent = dice.one(
-                dice.random().nextBoolean()
-                        ? batches
-                        : batches.subList(Math.max(0, batches.size() - 3), batches.size()));
-        long given = cluster.world.millis() - dice.random().nextInt(60_000);
-        if (sent.receipt != null
-                && sent.site.name().equals(trio.site())
-                && Stub.of(cluster.catalog(), sent.stream, sent.batch, sent.receipt, given) instanceof Stub stub)
-            ingest.echoed(trio.name(), stub);
-    }
-
-    private void visit(Ingest ingest, String trio) {
-        List<Long> given = marks.computeIfAbsent(trio, _ -> new ArrayList<>());
-        long mark = ingest.markOf(trio);
-        if (mark != 0 && !given.contains(mark)) given.add(mark);
-        if (given.isEmpty()) return;
-        ingest.echoed(trio, given.getLast());
-        ingest.echoed(trio, dice.one(given));
+        int oldest = dice.random().nextBoolean() ? 0 : Math.max(0, batches.size() - 3);
+        SentBatch sent = dice.one(batches.subList(oldest, batches.size()));
+        if (sent.receipt != null && sent.site.name().equals(trio.site()) && sent.receipt.stub() instanceof Stub stub)
+            ingest.echoed(new Mark(ingest.cluster(), Windows.of(cluster.world.millis()), 0, stub), _ -> {});
     }
 }
