@@ -62,6 +62,9 @@ The proofs now go by the foremost trio's clock, since a delay can only make a cl
 Counting the gaps by cause showed two needless kinds, now gone: a version that ended inside the doubt passed for a rerun, and a suspended site was given up though it was sound.
 On real nodes, `results/mend-changes-given-windows` had a window that a console got and no disk kept, and the rerun gave the same rows.
 
+Two gaps were left when every node restarted, and a change of timing elsewhere showed them. The stop still went by a replica's progress if no console node remembered the time, though the replica had started on a checkpoint ahead of their disks.
+It now does so only if no rerun could begin where the consoles are. And a node whose power loss had taken seven windows, and left the slot of the eighth, counted them as given. Three of 20 moments failed in `MendTest.soItDoesWhicheverDiskWasSyncedLast`, and now none.
+
 **When both can't be had.** The old text may be unable to run: its table, jar or site is gone, it fills the heap again, or it crashes the JVM. Take two histories. In one, a node showed window W and then lost its disk. In the other it lost the disk first.
 All that remains is the same in both. Only the old text's rows are right in the first, and nothing can compute them, so W can't be given in either. Waiting would not end that. Every node answers 410 and names the same next window.
 A mend with the same text leaves no gap: if its rerun fails, the query just stops again.

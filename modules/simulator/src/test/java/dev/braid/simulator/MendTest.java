@@ -159,6 +159,19 @@ public class MendTest extends TableScenario {
         keysAfter(30);
     }
 
+    /** In some of these seconds a replica starts on a checkpoint that is ahead of every console node's disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 13, 18})
+    void soItDoesWhicheverDiskWasSyncedLast(int seconds) {
+        start(DERIVED_TABLE);
+        feed("s0");
+        run(60 + seconds);
+        long shown = endEveryNode();
+        Requests.ok(cluster, ASKED, "POST queries", query("m", DERIVED_TABLE));
+        console = new Console(cluster, site("s1"), 0, "q", shown - 12, deliveries);
+        keysAfter(15);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 3, 5, 8, 10, 12})
     void soItDoesIfAReplacementWasWaiting(int seconds) {

@@ -1,8 +1,10 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -203,17 +205,28 @@ final class Cutovers {
 
     /** The first window of a version that no console node can have, or its end. */
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
-        long reached = finishedBefore(state, given, query, query.finalStage(), "");
-        // A failed replica gives no more, not even what it had finished, and it counts the window that failed.
-        if (broken)
-            reached = someConsoleRemembers(state, reached - 1 + query.plan().latenessWindows()) ? 0 : reached - 1;
+        long finished = finishedBefore(state, given, query, query.finalStage(), ""), reached = 0;
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
             Results.Standing standing = report == null ? null : report.standing(query.id());
             if (standing != null) reached = Math.max(reached, standing.nextWindow());
         }
+        // A failed replica gives no more, not even what it had finished, and it counts the window that failed. So only
+        // a
+        // rerun can give what the consoles lack, unless they have lost so much that none could begin there.
+        if (!broken) reached = Math.max(reached, finished);
+        else if (reached < rerunsFrom(state, query)
+                && !someConsoleRemembers(state, finished - 1 + query.plan().latenessWindows()))
+            reached = Math.max(reached, finished - 1);
         if (!broken) reached = Math.max(reached, suppliedBefore(state, query, given));
         return Math.min(Math.max(reached, query.firstWindow()), query.endWindow());
+    }
+
+    private static long rerunsFrom(ClusterState state, Query query) {
+        long from = Math.max(query.firstWindow(), state.catalog().safeBeforeWindow(query.trios()));
+        for (TableUse use : query.tables())
+            if (use.baseline() instanceof Baseline baseline) from = Math.max(from, baseline.rightFromWindow());
+        return from;
     }
 
     /** Whether some console node can say for itself what it has had since this window began. */

@@ -86,13 +86,13 @@ public final class WindowStore {
         return 0;
     }
 
-    /** The end, or the first of the newest windows that a power loss has torn. */
+    /** The end, or the first of the newest windows that a power loss has torn or taken. */
     public long soundEnd() {
-        long end = end();
-        for (long window = Math.max(0, end - UNSYNCED_WINDOWS); window < end; window++)
-            if (slot(window) instanceof WindowSegment.Slot slot
-                    && segment(numberOf(window)).read(slot) == null) return window;
-        return end;
+        long end = end(), window = Math.max(0, end - UNSYNCED_WINDOWS);
+        while (window < end && !has(window)) window++;
+        while (slot(window) instanceof WindowSegment.Slot slot
+                && segment(numberOf(window)).read(slot) != null) window++;
+        return window;
     }
 
     /** Replies later with up to {@code most} consecutive values, or with none if the first is not held after all. */
