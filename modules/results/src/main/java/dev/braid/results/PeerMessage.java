@@ -21,8 +21,10 @@ sealed interface PeerMessage {
      * @param windows consecutive stored windows, starting at {@code from}; none if that one is not held
      * @param lacksBefore it holds nothing from {@code from} up to this window
      * @param next the first window that has not reached it
+     * @param recentFrom it keeps the windows from this one on whatever the retention, since they came in the last minute
      */
-    record Found(long query, long from, List<byte[]> windows, long lacksBefore, long next) implements PeerMessage {}
+    record Found(long query, long from, List<byte[]> windows, long lacksBefore, long next, long recentFrom)
+            implements PeerMessage {}
 
     default byte[] encode() {
         var out = new WireWriter().u8(FORMAT).varint(query());
@@ -34,7 +36,8 @@ sealed interface PeerMessage {
                         .varint(found.from())
                         .list(found.windows(), WireWriter::bytes)
                         .varint(found.lacksBefore())
-                        .varint(found.next());
+                        .varint(found.next())
+                        .varint(found.recentFrom());
         }
         return out.toBytes();
     }
@@ -49,7 +52,7 @@ sealed interface PeerMessage {
         int kind = in.u8();
         return switch (kind) {
             case 0 -> new Fetch(query, in.varint(), in.bounded(Integer.MAX_VALUE), in.bool());
-            case 1 -> new Found(query, in.varint(), in.list(WireReader::bytes), in.varint(), in.varint());
+            case 1 -> new Found(query, in.varint(), in.list(WireReader::bytes), in.varint(), in.varint(), in.varint());
             default -> throw new MalformedException("unknown results message " + kind);
         };
     }

@@ -50,6 +50,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private final Runnable changed;
     private final WaitLog waits = new WaitLog();
     private final long startNanos;
+    private final long nextAtStart;
     private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
     private final Map<NodeId, PeerMessage.Fetch> passedOver = new HashMap<>();
 
@@ -71,6 +72,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private int turn;
     private boolean hasReaders;
     private boolean located;
+    private boolean hasHeardRecent;
     private boolean overran;
     private boolean closed;
 
@@ -86,7 +88,9 @@ final class VersionResults implements FrameReceiver.Listener {
                 context.dataflow().catalog().topology());
         expired = new ExpiryMark(context.platform.disk(), ResultStore.directory(query));
         backfill = new ResultBackfill(context, this, results, expired);
-        next = Math.max(query.firstWindow(), results.store.soundEnd());
+        next = nextAtStart = Math.max(query.firstWindow(), results.store.soundEnd());
+        hasHeardRecent =
+                keptFrom(present()) <= query.firstWindow() || context.peers().isEmpty();
         startNanos = context.loop.nanos();
         arrivalNanos = startNanos - QUIET_NANOS;
         troubleMillis = context.loop.wallMillis();
@@ -143,10 +147,26 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
     private long pastRetentionBefore() {
-        long byNumber =
-                context.loop.clock().keptFrom(next, context.dataflow().catalog().keepWindows());
+        long byNumber = keptFrom(awaitsRecent() ? nextAtStart : next);
         if (byNumber < query.lineage().createdWindow()) return query.firstWindow();
         return recentNexts.isEmpty() ? byNumber : Math.min(byNumber, recentNexts.getFirst());
+    }
+
+    private long keptFrom(long window) {
+        return context.loop
+                .clock()
+                .keptFrom(window, context.dataflow().catalog().keepWindows());
+    }
+
+    /** A node that has just started can't tell whether such a minute is running, so it asks. */
+    private boolean awaitsRecent() {
+        return !hasHeardRecent && context.loop.nanos() - startNanos <= LOCATING_NANOS;
+    }
+
+    private void hearRecent(long from) {
+        boolean isEarlier = recentNexts.isEmpty() || from < recentNexts.getFirst();
+        if (!hasHeardRecent && isEarlier && recentNexts.size() < RECENT_MAINTENANCES) recentNexts.addFirst(from);
+        hasHeardRecent = true;
     }
 
     long safeBefore() {
@@ -155,6 +175,7 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** Whether it has had the chance to learn how far the query has come. */
     boolean located() {
+        if (awaitsRecent()) return false;
         return located || complete() || !overdue() || context.loop.nanos() - startNanos > LOCATING_NANOS;
     }
 
@@ -209,7 +230,8 @@ final class VersionResults implements FrameReceiver.Listener {
         results.store.flush();
         if (complete()) closeReceiver();
         if (receiver != null) receiver.reviewStandIns(overdue());
-        if (!overdue()) return false;
+        if (awaitsRecent() && !overdue()) pollPeer();
+        if (!overdue()) return awaitsRecent();
         // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
         if (syncedAt != next) results.store.sync(() -> {});
         syncedAt = next;
@@ -230,6 +252,7 @@ final class VersionResults implements FrameReceiver.Listener {
         switch (message) {
             case PeerMessage.Fetch fetch -> answer(from, fetch);
             case PeerMessage.Found found -> {
+                hearRecent(found.recentFrom());
                 backfill.receive(from, found);
                 if (found.next() > next + CATCH_UP_WINDOWS) skipTo(found.next());
                 for (int i = 0; i < found.windows().size(); i++)
@@ -402,7 +425,12 @@ final class VersionResults implements FrameReceiver.Listener {
         };
         results.readStored(from, end, windows -> {
             long lacksBefore = windows.isEmpty() ? results.stretchEnd(false, from, next) : from;
-            context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next), release);
+            long recentFrom = recentNexts.isEmpty() ? next : recentNexts.getFirst();
+            context.send(
+                    to,
+                    priority,
+                    new PeerMessage.Found(query.id(), from, windows, lacksBefore, next, recentFrom),
+                    release);
         });
     }
 
