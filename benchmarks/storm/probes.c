@@ -40,7 +40,7 @@ static int rows_by_second[3600];
 static int count, rows, span, limit, poller, ports[NODES];
 static char *token;
 static long now;
-static struct Tally { long rows, receipt_ms, late, refused, dialled[NODES], won[NODES]; } tally;
+static struct Tally { long rows, receipt_ms, late, refused, round_ms, dialled[NODES], won[NODES]; } tally;
 
 static void hang_up(Connection *c) {
   if (c->lane) c->lane->busy &= ~(1 << c->node);
@@ -154,8 +154,8 @@ static void obey(void) {
 }
 
 static void report(void) {
-  printf("{\"second\":%ld,\"rows\":%ld,\"receipt_ms\":%ld,\"late\":%ld,\"refused\":%ld,\"dialled\":[%ld,%ld,%ld],\"won\":[%ld,%ld,%ld]}\n",
-         now / 1000, tally.rows, tally.receipt_ms, tally.late, tally.refused, tally.dialled[0], tally.dialled[1], tally.dialled[2],
+  printf("{\"second\":%ld,\"rows\":%ld,\"receipt_ms\":%ld,\"late\":%ld,\"refused\":%ld,\"round_ms\":%ld,\"dialled\":[%ld,%ld,%ld],\"won\":[%ld,%ld,%ld]}\n",
+         now / 1000, tally.rows, tally.receipt_ms, tally.late, tally.refused, tally.round_ms, tally.dialled[0], tally.dialled[1], tally.dialled[2],
          tally.won[0], tally.won[1], tally.won[2]);
   tally = (struct Tally){0};
   rows_by_second[now / 1000 % 3600] = rows;
@@ -182,7 +182,11 @@ int main(int argc, char **argv) {
     if (now / 1000 > before / 1000) report();
     if (ready == 1 && event.data.ptr) serve(event.data.ptr, event.events);
     else if (ready == 1) obey();
-    else for (int left = 32; left > 0 && turn < count; left--) step(probes + turn++);
-    if (turn >= count && now >= round_at + 4) round_at = now, turn = 0;
+    // A flood of replies must not keep the probes from hedging within the time that they declare.
+    if (ready != 1 || now > round_at + HEDGE_MS)
+      for (int left = 32; left > 0 && turn < count; left--) step(probes + turn++);
+    if (turn < count || now < round_at + 4) continue;
+    if (round_at && now - round_at > tally.round_ms) tally.round_ms = now - round_at;
+    round_at = now, turn = 0;
   }
 }
