@@ -110,6 +110,9 @@ If that peer loses its disk, and the taker its power, the one close that is left
 and was given up on half a second later, while it was catching up ten times as fast as time passed. Giving every such newcomer a whole lease mended the seed, but nine slow clocks then held a cold site for too long in `FallingBehindTest`.
 Now its last grace starts again with each batch that gains, until it has been behind for a lease.
 
+Seed 9000294, one of 1,800 fresh ones, was a sibling. Its probe began while all nodes stood still for 5 s, made up 5 of its 7 s in a quarter of a second, and then met a starved node. Its lag stayed at 2,003 ms, and 2,000 would have earned it a lease.
+A newcomer may now stay behind for as long as it has made up, up to a lease. A slow clock makes up nothing.
+
 ## Why the package is not half its size
 
 The target was 1,787 lines, and it has about 2,890. We had expected the lease to leave many rules with nothing to do, and [took 33 out](../experiments/closing/drop-a-rule.py), one at a time.

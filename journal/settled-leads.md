@@ -32,11 +32,7 @@ Testers (models) had left these as leads. Those that were ruled out were judged 
 | An export that fails midway is left short | Ruled out. Its file gets its name only when it is whole. |
 | A tenant called `ingest` is revoked with that role's tokens | Fixed. Its token needs a name. |
 | Seed 145 gave a source up wrongly at 8b30aa9d | That rule of closing is gone, and the check still runs on every seed. |
-
-## Still open
-
-| Lead | Why |
-| --- | --- |
-| Seed 51000704 failed with `table-unsafe` at d4c1b238 | It replays only there, and nobody has traced it. The check still runs on every seed. |
-| A replaced member with a frozen disk made probes late | Not tried again under the lease. |
-| A false `ingest-history-lost`, from a stale greeting or in a young trio | It stops a trio, and loses nothing. |
+| Seed 51000704 failed with `table-unsafe` at d4c1b238 | A false alarm, traced there. The baseline had passed one window that the check's reader had yet to read. All seven console nodes had it, and three had synced it. |
+| A replaced member with a frozen disk made probes late | Ruled out under the lease. In 20 seeds of `MembershipTest`, probes of three habits start at such a node, and none is late. |
+| A false `ingest-history-lost`, from a stale greeting | Shown and fixed (`LostDisksTest`). A member that was behind took on its peers' closes, and so moved the point that its own greeting was judged by. Its progress now counts only once it is ready. That of a young trio [was fixed before](bugs/young-trio-stops-for-one-disk.md). |
+| A console node that restarts after a long stall gives 410 for windows that the others have | Shown and fixed (`RetentionTest`). The minute that a rush of windows gets was only in memory. A starting node now asks a peer for it. Keeping all from its own disk's end would have had a node that was long away seek windows that are gone. |

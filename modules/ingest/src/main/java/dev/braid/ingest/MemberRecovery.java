@@ -92,7 +92,7 @@ final class MemberRecovery {
     void step() {
         fencing.step(recovery.needsFence());
         recovery.step();
-        refill.step(isHeir);
+        refill.step(recovery.isReady());
     }
 
     boolean isReady() {

@@ -12,6 +12,12 @@ import org.junit.jupiter.api.Test;
 class CoincidingFaultsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
+    /** It began while all nodes stood still, and was still over 2 s behind when its node became slow. */
+    @Test
+    void aNewProbeThatHasMadeUpMostOfItsBacklogIsNoSlowClock() {
+        RandomFaultsTest.run(9_000_294);
+    }
+
     @Test
     @ExpectedToFail(
             because = "Disks from after the third member left look just as they did then",

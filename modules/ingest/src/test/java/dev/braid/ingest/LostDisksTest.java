@@ -45,6 +45,23 @@ class LostDisksTest {
         }
     }
 
+    /** The second member greets from where it stopped, and then takes on the third's windows. */
+    @Test
+    void oneLostDiskBesideAMemberThatWasBehindIsNoLostHistoryHoweverLongTheyMerge() {
+        for (int run = 0; run < 10; run++) {
+            var slow = new TestSite(run).start();
+            slow.addProbes(3, false);
+            slow.run(15_000 + 100 * run).machine(1).losePower();
+            slow.run(9900).machine(0).kill();
+            slow.machine(0).disk().wipe();
+            slow.wires.delayNanos = 400_000_000;
+            slow.machine(0).start();
+            slow.machine(1).start();
+            for (int step = 0; step < 100; step++)
+                assertThat(slow.run(200).warnings(2)).as("run %d", run).doesNotContain("ingest-history-lost");
+        }
+    }
+
     @Test
     void disksThatFailedToMountComeBackWhole() {
         long window = site.window();

@@ -40,6 +40,24 @@ class MembershipTest {
         }
     }
 
+    /** A frozen disk stops its loop. The probes still list it, and it neither takes nor refuses their batches. */
+    @Test
+    void aReplacedMemberThatStandsStillMakesNoProbeLate() {
+        for (int seed = 0; seed < 20; seed++) {
+            var site = new TestSite(seed, 4).start();
+            var random = site.world.forkRandom();
+            site.addProbe(2, false).declare(500);
+            site.addProbe(2, false).sendHeadsUps(500);
+            site.addProbe(2, true);
+            for (int other = 0; other < 6; other++) site.addProbe(other % 2, false);
+            site.world.after(Duration.ofMillis(3000 + random.nextLong(4000)), site.machine(2)::pause);
+            site.run(5000).trios.set(0, site.trio(TestSite.SITE, 0, 1, 3));
+            site.publish();
+            site.run(3500 + random.nextLong(5000)).machine(2).resume();
+            Promises.check(site);
+        }
+    }
+
     @Test
     void replacingADeadMemberEndsARestartsWait() {
         var site = new TestSite(1, 4).start();

@@ -24,6 +24,7 @@ final class Budget {
     private final Availability availability;
     private long behindMillis, farBehindMillis, mostBehindMillis, mostFarBehindMillis;
     private boolean mayHaveBeenHeldUp;
+    private long firstLagMillis;
     private long spentAt, advancedAt = ReadThrough.NEVER, excusedUntilAt = ReadThrough.NEVER;
 
     /** Only a lag below the best since the worst is a gain, or an uneven one would gain half of the time. */
@@ -49,7 +50,10 @@ final class Budget {
 
     /** Its newest batch has come so long after its end. */
     void measure(long millis) {
-        if (leastLagMillis == UNMEASURED) mayHaveBeenHeldUp = availability.wasTroubledWithin(millis / 2);
+        if (leastLagMillis == UNMEASURED) {
+            mayHaveBeenHeldUp = availability.wasTroubledWithin(millis / 2);
+            firstLagMillis = millis;
+        }
         leastLagMillis = Math.min(leastLagMillis, millis);
     }
 
@@ -65,7 +69,9 @@ final class Budget {
         boolean isCatchingUp = mayHaveBeenHeldUp && lagMillis < bestLagMillis && behindMillis <= leaseMillis;
         if (!wasSpent || isCatchingUp) spentAt = now;
         if (leastLagMillis <= grace) mostBehindMillis = BEHIND_MILLIS;
-        else mostBehindMillis = leastLagMillis <= Windows.DEADLINE_MILLIS ? source.lease.millis() : grace;
+        else if (leastLagMillis <= Windows.DEADLINE_MILLIS) mostBehindMillis = source.lease.millis();
+        // What it has made up was a backlog, and no slow clock.
+        else mostBehindMillis = Math.clamp(firstLagMillis - leastLagMillis, grace, source.lease.millis());
         mostFarBehindMillis = LEASES * source.lease.millis();
         // A source that declares a shorter time must not have spent what the longer one allowed.
         if (!wasSpent) farBehindMillis = Math.min(farBehindMillis, mostFarBehindMillis);

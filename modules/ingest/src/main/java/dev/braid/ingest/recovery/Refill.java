@@ -158,12 +158,15 @@ public final class Refill {
         highWater.forget(peer);
     }
 
-    /** @param isHeir its progress then counts for nothing, since the seat may go back to a disk that has not made it */
-    public void step(boolean isHeir) {
+    /**
+     * @param isReady until then its progress counts for nothing. The peers judge its disk by its greeting, and an heir's seat may go back to
+     *     a disk that has not made it.
+     */
+    public void step(boolean isReady) {
         boolean nothingToGet = areBothCopied() || lacksBefore <= ledger.oldestKept();
         if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
-        if (!isHeir && store.log().reached(closingTicket)) {
+        if (isReady && store.log().reached(closingTicket)) {
             if (syncingClosedBefore > syncedClosedBefore) {
                 store.noteLazily(reach());
                 bookmarkNanos = loop.nanos();
