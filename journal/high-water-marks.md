@@ -73,6 +73,15 @@ A sender's stub could also stop a trio a second time, after the operator had tol
 
 `SnapshotsTest` takes machines back with their memory by running a second world with the same seed. It has not been tried with real virtual machines.
 
+The price is a signature for each receipt. In a loop that only gives and hears marks, for 5,000 senders on a busy machine, three alternating runs took this thread CPU time for each batch:
+
+| | Before | Now |
+| --- | --- | --- |
+| No echo | 20, 67 and 75 ns | 400, 446 and 508 ns |
+| Each request echoes | 88, 95 and 111 ns | 739, 763 and 957 ns |
+
+A small batch costs about 55 µs in all, so that is 1 to 1.5%. An echo that reaches another node than gave it also costs a look-up at its shard, which was not measured.
+
 ## What is left
 
 No design removes this:

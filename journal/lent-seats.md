@@ -55,6 +55,20 @@ In `scenarios/restart-after-crash.yaml` the fence stood 1.1 s after the kill, an
 **Both restart amid overlapping batches.** Each may then have the batch that all three claimed. A batch that lies beyond all that the fencers held when they fenced can't be that one, so a fence that noted its last window would settle most such disputes. It is not built.
 Marking batches as they are stored during a fence looks simpler, and is wrong: two disks that are lost in turn would mark an acknowledged one.
 
+## The stuck fence again
+
+These were weighed on paper, for a trio with no node to lend. None was built.
+
+| Let the survivor lift the fence alone | Why not |
+| --- | --- |
+| After a long silence | Its mate can't tell that from its power loss. So the wait would move to the case in which the fencer is back first, which is no rarer. |
+| If it has seen its mate's process end | A process that crashed, on a machine that then lost power, can't tell whether that was seen. Two fencers could then never restart together. |
+| If an empty or copied disk gets no word from a mate that was away | A volume's snapshot shows no sign, so one disk that goes back would lose acknowledged batches. Marks would report that, and not prevent it. |
+| Once the catalog has noted it | Where the catalog's members are this trio, that has no majority that can vote. Elsewhere a seat is lent already, except in a region with no other node. |
+
+The last row has a catch that a lent seat shares. The note binds only a member that hears of it, and a site that is cut off starts without. So the former fencer, and its mate on a snapshot from the time of their fence, could go on beside the present trio.
+That takes two deaths, a restore and a cut that parts the site's own nodes. Closing it would stop a cut-off site with a dead member at any restart. I have only read this, and not shown it.
+
 ## Results
 
 `scenarios/second-death.yaml` kills two members of a trio 53 s apart, on real processes at 20,000 rows a second. In its one run every window was right and on time, and the worst took 1.1 s.

@@ -21,13 +21,16 @@ public final class Tokens {
     private static final List<String> PURPOSES = List.of("braid bearer token 1", "braid bearer token 2");
 
     private final List<byte[]> keys;
-    private final List<Hmac> proofKeys;
+
+    /** Each loop signs every receipt, and must not wait for another. */
+    @SuppressWarnings("ThreadLocalUsage") // The secrets change only with the cluster file.
+    private final ThreadLocal<List<Hmac>> proofKeys;
 
     /** The first secret signs, and any of them verifies. */
     public Tokens(List<byte[]> secrets) {
-        proofKeys = secrets.stream()
+        proofKeys = ThreadLocal.withInitial(() -> secrets.stream()
                 .map(secret -> new Hmac(Hmac.sha256(secret, "braid proof 1".getBytes(StandardCharsets.US_ASCII))))
-                .toList();
+                .toList());
         keys = secrets.stream()
                 .flatMap(secret -> PURPOSES.stream()
                         .map(purpose -> Hmac.sha256(secret, purpose.getBytes(StandardCharsets.US_ASCII))))
@@ -81,7 +84,7 @@ public final class Tokens {
 
     /** Adds a short signature to what a client is to hand back. */
     public byte[] prove(WireWriter claim) {
-        return claim.raw(proofKeys.getFirst().of(claim.toBytes()), 0, PROOF_BYTES)
+        return claim.raw(proofKeys.get().getFirst().of(claim.toBytes()), 0, PROOF_BYTES)
                 .toBytes();
     }
 
@@ -91,7 +94,7 @@ public final class Tokens {
         if (bytes.length <= PROOF_BYTES) return null;
         byte[] claim = Arrays.copyOf(bytes, bytes.length - PROOF_BYTES);
         byte[] proof = Arrays.copyOfRange(bytes, claim.length, bytes.length);
-        for (Hmac key : proofKeys)
+        for (Hmac key : proofKeys.get())
             if (MessageDigest.isEqual(Arrays.copyOf(key.of(claim), PROOF_BYTES), proof)) return new WireReader(claim);
         return null;
     }
