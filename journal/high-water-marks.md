@@ -93,3 +93,14 @@ No design removes this:
 One case is a limit of this design. A witness keeps only its last mark, since what goes back loses its newest batches. But a third member can have that batch and lack an earlier one, if it was away or is still catching up.
 An awaited source's gap then counts as missing, and a sealed batch fails exports. A one-off or a late batch shows nowhere. A sender could keep every mark until a later one says that its window is sealed, but it can't tell when to show them all,
 and a held window makes them thousands. A trio also keeps only its last eight gaps.
+
+I looked for one mark that covers every earlier receipt, on paper.
+
+| It would hold | What it misses |
+| --- | --- |
+| How far each member has synced, judged against gaps of milliseconds | Machines that keep their memory note no gap. |
+| The head of a chain of the taker's blocks, for 16 bytes a batch | Receipts of other nodes and shards |
+| Each echoed stub, until all three have its batch | The chain has no bound while a member is dead. |
+| Nothing more, but one-offs and late batches wait for three copies or a seal | A backlog would drain at a batch a second beside a dead member. |
+
+All miss two requests that are under way at once, at different nodes. Neither node knows of the other's batch as it answers, so a sender that keeps one mark drops the only evidence of the other. The cure is at the sender.

@@ -66,8 +66,17 @@ These were weighed on paper, for a trio with no node to lend. None was built.
 | If an empty or copied disk gets no word from a mate that was away | A volume's snapshot shows no sign, so one disk that goes back would lose acknowledged batches. Marks would report that, and not prevent it. |
 | Once the catalog has noted it | Where the catalog's members are this trio, that has no majority that can vote. Elsewhere a seat is lent already, except in a region with no other node. |
 
-The last row has a catch that a lent seat shares. The note binds only a member that hears of it, and a site that is cut off starts without. So the former fencer, and its mate on a snapshot from the time of their fence, could go on beside the present trio.
-That takes two deaths, a restore and a cut that parts the site's own nodes. Closing it would stop a cut-off site with a dead member at any restart. I have only read this, and not shown it.
+### A second trio
+
+The last row has a catch that a lent seat shared. The catalog binds only a member that hears of it, and a site that is cut off starts without. So a replaced fencer, and its mate on a snapshot from the time of their fence, went on beside the present trio, and gave receipts.
+`FencingTest` showed that, with two deaths, a restore, and a cut that parts the site's own nodes. The two see just what they would after a power cut beside a dead member, so both cases must wait, or neither.
+
+| A fence excuses the third only with a confirmed catalog | Outcome |
+| --- | --- |
+| Always | On paper. A crash and a quick restart would stop a small cluster, whose catalog has then no majority that can testify. |
+| **If the two have closed no window for 25 s, and the region has another node** | Built. A fencer's seat is now lent only 30 s after its mate last heard it, so a later window shows that it hasn't been. |
+
+The price is that a site which is cut off, and has a dead member, stays stopped after such an outage until it is back in touch. An operator who replaces a fencer by force can still come sooner, or bring a node that the two never knew.
 
 ## Results
 

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.TrioPeer;
@@ -54,7 +55,8 @@ final class MemberRecovery {
                 fencing,
                 refill,
                 recopying,
-                on.common.doubtsCatalog()::get);
+                on.common.doubtsCatalog()::get,
+                on::confirmCatalog);
     }
 
     void configure(Trio trio, Catalog catalog, long newestPlan) {
@@ -62,6 +64,7 @@ final class MemberRecovery {
         recovery.configure(new Recovery.Brief(
                 trio.members(),
                 isHeir,
+                hasSpares(trio, catalog.topology()),
                 knownSealedBefore(trio, catalog),
                 placersMarks(trio, catalog),
                 marksCountFrom(trio, catalog),
@@ -156,6 +159,15 @@ final class MemberRecovery {
         if (!(asAddedShard(trio, catalog) instanceof Shard shard)) return ofTrio;
         if (shard.usedFromWindow() == Shard.UNUSED) return 0;
         return ofTrio <= shard.usedFromWindow() ? shard.firstWindow() + 1 : ofTrio;
+    }
+
+    /** A site's batches never leave its region. */
+    private static boolean hasSpares(Trio trio, Topology topology) {
+        String region = topology.site(trio.site()).region();
+        return topology.sites().stream()
+                .filter(site -> trio.keepsTables() || site.region().equals(region))
+                .flatMap(site -> site.nodes().stream())
+                .anyMatch(node -> !trio.members().contains(node.id()));
     }
 
     private static List<Long> placersMarks(Trio trio, Catalog catalog) {

@@ -33,7 +33,6 @@ final class Seat {
     private final NodeId self;
     private final ShardLoops loops;
     private final Offer.Carrier carrier;
-    private final Consumer<Consumer<Boolean>> catalogCheck;
     private final List<LocalShard> shards = new ArrayList<>();
     /** All but the first. */
     private final List<LocalShard> further = new ArrayList<>();
@@ -52,7 +51,6 @@ final class Seat {
     Seat(
             ShardLoops loops,
             Offer.Carrier carrier,
-            Consumer<Consumer<Boolean>> catalogCheck,
             Witnesses witnesses,
             Trio trio,
             Catalog catalog,
@@ -60,7 +58,6 @@ final class Seat {
             boolean isFounder) {
         this.loops = loops;
         this.carrier = carrier;
-        this.catalogCheck = catalogCheck;
         this.trio = trio;
         self = loops.numbered(Shard.FIRST).self;
         buckets = catalog.topology().site(trio.site()).buckets();
@@ -269,7 +266,7 @@ final class Seat {
                 .reduce(0, Math::max);
         if (unwitnessedUntil == 0) exportShards(stream, from, last, withArrivals, reply);
         else
-            catalogCheck.accept(isNewest -> {
+            loops.numbered(Shard.FIRST).confirmCatalog(isNewest -> {
                 if (isNewest) tell(member -> member.recovering.recovery.confirmedByCatalog(unwitnessedUntil));
                 exportShards(stream, from, last, withArrivals, reply);
             });

@@ -37,7 +37,13 @@ final class ShardLoop {
     }
 
     /** What all of a node's loops share. */
-    record Common(NodeId self, long machine, LogBudget budget, AtomicLong cluster, AtomicBoolean doubtsCatalog) {}
+    record Common(
+            NodeId self,
+            long machine,
+            LogBudget budget,
+            AtomicLong cluster,
+            AtomicBoolean doubtsCatalog,
+            Consumer<Consumer<Boolean>> catalogCheck) {}
 
     final Common common;
     final Platform platform;
@@ -97,6 +103,11 @@ final class ShardLoop {
     /** On this loop. */
     void toNode(Runnable task) {
         ways.toNode.execute(task);
+    }
+
+    /** On this loop. See {@link TrioIngest#confirmCatalogBy}. */
+    void confirmCatalog(Consumer<Boolean> reply) {
+        toNode(() -> common.catalogCheck.accept(onShard(reply)));
     }
 
     /** A callback for the node's loop to call, which runs on this one. */

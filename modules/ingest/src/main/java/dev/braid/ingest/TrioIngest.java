@@ -97,7 +97,12 @@ public final class TrioIngest implements Ingest {
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
         var common = new ShardLoop.Common(
-                self, platform.host().hardware().machine(), budget, new AtomicLong(), new AtomicBoolean());
+                self,
+                platform.host().hardware().machine(),
+                budget,
+                new AtomicLong(),
+                new AtomicBoolean(),
+                reply -> catalogCheck.accept(reply));
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -221,15 +226,7 @@ public final class TrioIngest implements Ingest {
                 trio.name(),
                 held != null
                         ? held
-                        : new Seat(
-                                loops,
-                                this::carry,
-                                catalogCheck,
-                                witnesses,
-                                trio,
-                                next,
-                                feed.firstWindow(),
-                                isFounder));
+                        : new Seat(loops, this::carry, witnesses, trio, next, feed.firstWindow(), isFounder));
     }
 
     private void leave(Trio trio, Seat seat, Catalog next) {

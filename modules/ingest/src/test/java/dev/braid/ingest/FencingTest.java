@@ -144,6 +144,57 @@ class FencingTest {
         Promises.check(site);
     }
 
+    /** They have the catalogs of their disks, and reach nobody who has a later one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplacedFencerAndItsMateOnASnapshotFormNoSecondTrio(boolean wasOnlyCutOff) {
+        site.follows = false;
+        site.probes.forEach(Probe::leave);
+        Map<String, byte[]> snapshot = site.run(2000).machine(0).disk().copy();
+        if (wasOnlyCutOff) site.isolate(1);
+        else site.machine(1).kill();
+        site.machine(2).start();
+        assertThat(site.world.runUntil(
+                        () -> !site.ingest(0).seating().lostMates().isEmpty(), Duration.ofSeconds(40)))
+                .isTrue();
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 3, 2));
+        for (int node : new int[] {0, 2, 3}) site.machine(node).run(() -> site.tell(node));
+        assertThat(saveAt(site.run(3000), 2)).isInstanceOf(SaveOutcome.Saved.class);
+
+        site.machine(0).kill();
+        site.machine(0).disk().restore(snapshot);
+        site.heal();
+        for (int node = 0; node < 4; node++) {
+            site.wires.cut(site.ids.get(node / 2), site.ids.get(2 + node % 2));
+            site.wires.cut(site.ids.get(2 + node % 2), site.ids.get(node / 2));
+        }
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 2));
+        site.confirmsCatalog = false;
+        site.machine(0).start();
+        site.machine(1).start();
+        assertThat(saveAt(site.run(30_000), 1)).isInstanceOf(SaveOutcome.Unavailable.class);
+    }
+
+    @Test
+    void fencersThatAreCutOffGoOnAfterABriefOutageAndAfterALongOneOnceTheCatalogIsHeard() {
+        site.confirmsCatalog = false;
+        for (long millis : new long[] {15_000, 40_000}) {
+            site.machine(0).losePower();
+            site.machine(1).losePower();
+            site.run(millis).machine(0).start();
+            site.machine(1).start();
+            assertThat(site.run(10_000).ingest(0).ready()).isEqualTo(millis == 15_000);
+        }
+        site.confirmsCatalog = true;
+        assertThat(site.run(2000).ingest(0).ready()).isTrue();
+        Promises.check(site);
+    }
+
+    private static SaveOutcome saveAt(TestSite site, int node) {
+        long now = site.world.millis();
+        return site.save(node, TestSite.batch("at-" + node, now - 100, now, true, 1));
+    }
+
     @Test
     @ExpectedToFail(
             because = "A fencer that lifted alone could lose its disk, and the other would still vouch",
@@ -160,6 +211,8 @@ class FencingTest {
     @Test
     void liftingAFenceAloneCanLoseAnAcknowledgedBatch() {
         site.follows = false;
+        // It would show the loss, and so stop the export.
+        site.isolate(3);
         site.machine(0).kill();
         site.machine(2).start();
         for (int node = 1; node < 3; node++)

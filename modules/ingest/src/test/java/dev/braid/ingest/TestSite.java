@@ -84,6 +84,9 @@ final class TestSite {
     long knownSealedBefore;
 
     boolean opened = true;
+    /** Whether most of the catalog's members can be asked. */
+    boolean confirmsCatalog = true;
+
     boolean spansMachines;
     long version = 1;
 
@@ -146,6 +149,7 @@ final class TestSite {
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());
                 ingest(index).readBy(() -> queue.isEmpty() ? platform.loop().nanos() : queue.peek());
+                ingest(index).confirmCatalogBy(reply -> reply.accept(confirmsCatalog));
                 reading.put(index, new HashSet<>());
                 tell(index);
             });

@@ -33,6 +33,9 @@ public final class Fencing {
     /** A member whose process is gone will need both peers for its start anyway, so fencing it off early risks nothing. */
     private static final long GONE_NANOS = 1_000_000_000;
 
+    /** A fencer keeps its seat for at least so long after its mate has last heard it. */
+    static final long SEAT_KEPT_MILLIS = 30_000;
+
     private static final long RETRY_NANOS = 1_000_000_000;
     private static final long ASK_NANOS = 5_000_000_000L;
 
@@ -133,9 +136,12 @@ public final class Fencing {
         return shutsOut(peer) && thirdIsBack;
     }
 
-    /** The other fencer of a standing fence, if only its absence keeps the third out. */
+    /** The other fencer of a standing fence, if only its long absence keeps the third out. */
     public @Nullable NodeId lostMate() {
-        boolean isAway = mate != null && peers.find(mate) instanceof TrioPeer peer && !peer.isOpen();
+        boolean isAway = mate != null
+                && peers.find(mate) instanceof TrioPeer peer
+                && !peer.isOpen()
+                && loop.nanos() - heardAtNanos[peer.slot()] >= SEAT_KEPT_MILLIS * 1_000_000;
         return fence.phase() == Phase.STANDING && thirdIsBack && isAway ? mate : null;
     }
 

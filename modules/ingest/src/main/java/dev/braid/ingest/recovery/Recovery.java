@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,10 +47,13 @@ public final class Recovery {
     /** The only node with a newer catalog may die before it has passed that on. */
     private static final long CATALOG_NANOS = 10_000_000_000L;
 
+    private static final long CLOCKS_DIFFER_MILLIS = 5000;
+
     /**
      * What the catalog says of this member's shard.
      *
      * @param isHeir whether its seat can still go back to the node that had it. That node goes on with no merge, so an heir must take no part.
+     * @param hasSpares whether the placer could give a seat to another node
      * @param sealedBefore how far the shard is known to have sealed
      * @param marks those that the placer had heard when the trio last stopped
      * @param countsFrom the trio's marks up to this one say nothing of the shard
@@ -58,6 +62,7 @@ public final class Recovery {
     public record Brief(
             List<NodeId> members,
             boolean isHeir,
+            boolean hasSpares,
             long sealedBefore,
             List<Long> marks,
             long countsFrom,
@@ -107,7 +112,9 @@ public final class Recovery {
     private final long[] backedBefore = new long[2];
 
     private final BooleanSupplier doubtsCatalog;
-    private Brief brief = new Brief(List.of(), false, 0, List.of(), 0, 0);
+    private final Consumer<Consumer<Boolean>> catalogCheck;
+    private boolean isCheckingCatalog, hasCheckedCatalog;
+    private Brief brief = new Brief(List.of(), false, false, 0, List.of(), 0, 0);
     private Phase phase = Phase.GREETING;
     private Excuse excuse = Excuse.NONE;
 
@@ -135,7 +142,9 @@ public final class Recovery {
             Fencing fencing,
             Refill refill,
             Recopying recopying,
-            BooleanSupplier doubtsCatalog) {
+            BooleanSupplier doubtsCatalog,
+            Consumer<Consumer<Boolean>> catalogCheck) {
+        this.catalogCheck = catalogCheck;
         this.doubtsCatalog = doubtsCatalog;
         this.recopying = recopying;
         this.refill = refill;
@@ -262,7 +271,8 @@ public final class Recovery {
 
     /** What the merge is waiting for. It completes the sentence "This node is ...". */
     public String activity() {
-        if (merged[0] && merged[1] && awaitsCatalog()) return "checking that its catalog is current";
+        if ((merged[0] && merged[1] && awaitsCatalog()) || awaitsCatalogForFence())
+            return "checking that its catalog is current";
         if (merged[0] && merged[1] && !loop.clock().isSettled()) return "checking its clock";
         if (phase == Phase.MERGING && gapEnd != 0 && merged[0] && merged[1]) return "telling the others of its start";
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
@@ -425,6 +435,13 @@ public final class Recovery {
     }
 
     public void tick() {
+        if (!isCheckingCatalog && awaitsCatalogForFence()) {
+            isCheckingCatalog = true;
+            catalogCheck.accept(isNewest -> {
+                isCheckingCatalog = false;
+                hasCheckedCatalog = isNewest;
+            });
+        }
         lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
         for (TrioPeer peer : peers)
@@ -562,7 +579,7 @@ public final class Recovery {
     }
 
     private boolean isExcused(TrioPeer peer) {
-        return fencing.excuses(peer)
+        return (fencing.excuses(peer) && !fenceMayBeOutdated())
                 || (hasForgottenNothing()
                         && loop.nanos() - startedNanos > FOUNDING_NANOS
                         && (!isGreeted(peer) || peer.isSilent()));
@@ -570,6 +587,23 @@ public final class Recovery {
 
     private boolean hasForgottenNothing() {
         return excuse == Excuse.FOUNDER || excuse == Excuse.SUCCESSOR;
+    }
+
+    /**
+     * A fencer that is away for long loses its seat. With its mate on a snapshot from the time of their fence, it would form a second trio, and
+     * only the catalog can tell them.
+     */
+    private boolean fenceMayBeOutdated() {
+        return brief.hasSpares
+                && !hasCheckedCatalog
+                && reachedBefore() < Windows.of(peers.siteMillis() - Fencing.SEAT_KEPT_MILLIS + CLOCKS_DIFFER_MILLIS);
+    }
+
+    private boolean awaitsCatalogForFence() {
+        for (TrioPeer peer : peers)
+            if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer)))
+                return fenceMayBeOutdated();
+        return false;
     }
 
     private void doWithout(TrioPeer peer) {
