@@ -113,6 +113,9 @@ Now its last grace starts again with each batch that gains, until it has been be
 Seed 9000294, one of 1,800 fresh ones, was a sibling. Its probe began while all nodes stood still for 5 s, made up 5 of its 7 s in a quarter of a second, and then met a starved node. Its lag stayed at 2,003 ms, and 2,000 would have earned it a lease.
 A newcomer may now stay behind for as long as it has made up, up to a lease. A slow clock makes up nothing.
 
+**A slow answer to a batch that had its receipt.** A change of timing made `MembershipTest` wait 730 ms too long for a dead probe. A member that had been cut off took the probe's last request for new, and its word of a slow answer
+started both peers' leases again. That word now names the batch, and renews nothing at a peer that knows of an earlier receipt.
+
 ## Why the package is not half its size
 
 The target was 1,787 lines, and it has about 2,890. We had expected the lease to leave many rules with nothing to do, and [took 33 out](../experiments/closing/drop-a-rule.py), one at a time.

@@ -100,7 +100,7 @@ final class MemberClosing {
             case POLL -> polls.receivePoll(peer, in);
             case LEASES -> polls.receiveLeases(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
-            case SLOW_ANSWER -> witness.receiveSlowAnswer(in);
+            case SLOW_ANSWER -> witness.receiveSlowAnswer(in, core.store);
             case HEADS_UP -> witness.hear(HeadsUp.read(in));
             case SPAN -> witness.receiveSpan(in);
             case SOURCE -> witness.receiveSource(in);
@@ -133,7 +133,7 @@ final class MemberClosing {
         return core.availability.wasStoppedLately();
     }
 
-    /** Stops waiting for silent sources, here and at the core.peers, and returns how many this member was waiting for. */
+    /** Stops waiting for silent sources, here and at the peers, and returns how many this member was waiting for. */
     int release() {
         for (TrioPeer peer : core.peers) peer.send(Item.RELEASE);
         return releaseHere();

@@ -113,7 +113,7 @@ final class MemberSaving {
         stamper = new Stamper(core.loop, core.store, core.peers, core.ledger, core.fetcher);
     }
 
-    /** Only for a member that has merged with its core.peers. */
+    /** Only for a member that has merged with its peers. */
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         // A source that declares 0 sends a heads-up first, and only after several ticks.
         if (offer.failoverMillis() != Ingest.LEAST_FAILOVER_MILLIS) ticker.mayBeHedged();

@@ -4,11 +4,14 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.Stub;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.SourceId;
+import dev.braid.ingest.store.Store;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.function.Consumer;
@@ -147,9 +150,13 @@ public final class RequestWitness {
         if (roster.hasRoomFor(id)) noteDeclaration(roster.source(id).lease, failoverMillis, forwarded);
     }
 
-    public void receiveSlowAnswer(WireReader in) {
+    /** A member that was cut off may answer a request whose batch has long had its receipt from another. */
+    public void receiveSlowAnswer(WireReader in, Store store) {
         long heldMillis = in.varint();
-        if (roster.find(SourceId.read(in)) instanceof Source source) excuse(source, heldMillis);
+        if (!(roster.find(SourceId.read(in)) instanceof Source source)) return;
+        if (in.bool() && store.find(in.varint(), in.digest()) instanceof Entry held && held.isSavedOnTime())
+            source.budget.excuse(heldMillis, peers.siteMillis());
+        else excuse(source, heldMillis);
     }
 
     private void declare(Source source, int failoverMillis, boolean forwarded) {
@@ -187,10 +194,16 @@ public final class RequestWitness {
         if (source.awaited && peers.siteMillis() - source.newestUntil > grace / 2 && !availability.wasStoppedLately()) {
             // Its next batch may have been waiting for this receipt, and the peers must know that if this member fails.
             excuse(source, heldMillis);
-            if (isNew)
-                for (TrioPeer peer : peers)
-                    source.id.write(peer.send(Item.SLOW_ANSWER).varint(heldMillis));
+            if (isNew) for (TrioPeer peer : peers) tellOfSlowAnswer(peer, source, heldMillis, outcome);
         }
+    }
+
+    private static void tellOfSlowAnswer(TrioPeer peer, Source source, long heldMillis, SaveOutcome outcome) {
+        WireWriter out = peer.send(Item.SLOW_ANSWER).varint(heldMillis);
+        source.id.write(out);
+        if (outcome instanceof SaveOutcome.Saved saved && saved.stub() instanceof Stub stub)
+            out.bool(true).varint(stub.window()).digest(stub.key());
+        else out.bool(false);
     }
 
     private void excuse(Source source, long heldMillis) {
