@@ -10,6 +10,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.StageZone;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +79,23 @@ class PacingTest {
                 .orElseThrow()
                 .partition()
                 .slices();
+    }
+
+    @Test
+    void movesNothingForAGainOrForSlownessWhileMostQueriesAreLate() {
+        NodeId busy = rig.serving(EUROPE).getFirst();
+        NodeId slow = rig.serving(new Partition(1, 1, "asia", 0, 1)).getFirst();
+        rig.isolatedSince.put("africa3", Windows.of(rig.world.millis()));
+        rig.machine(busy).load = 0.85;
+        rig.workNanos = (_, node) -> node.equals(slow) ? 400_000_000 : 5_000_000;
+        List<Replica> before = rig.catalog().placement().ofQuery(1);
+        rig.run(120);
+        assertThat(rig.catalog().placement().ofQuery(1)).isEqualTo(before);
+        rig.isolatedSince.clear();
+        rig.await(
+                "both moves",
+                120,
+                () -> !rig.hosts(slow) && !rig.serving(EUROPE).contains(busy));
     }
 
     @Test

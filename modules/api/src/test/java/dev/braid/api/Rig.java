@@ -52,7 +52,10 @@ final class Rig {
     final Map<Long, String> agreed = new HashMap<>();
     final Map<String, Long> bytesReceived = new HashMap<>();
     final SplittableRandom random;
-    private final Map<String, Long> isolatedSince = new TreeMap<>();
+
+    /** By the prefix of their names, the sites whose rows end at a window. */
+    final Map<String, Long> isolatedSince = new TreeMap<>();
+
     private final Map<Long, Long> produced = new HashMap<>();
     private final Map<Long, Long> offered = new HashMap<>();
     private long offeredMillis;

@@ -220,6 +220,26 @@ class RecoveryTest {
                 .isLessThan(800_000);
     }
 
+    /** The placer would split the stage for it. Each waking is long enough for the near input, and too short for the far. */
+    @Test
+    void windowsThatAReplicaBeganAndGaveUpAddNothingToItsCost() {
+        rig.knobs.values().forEach(knobs -> knobs.frameBytes = 40_000);
+        Machine sleeper = rig.world.machine("a2-1");
+        sleeper.extraWorkNanos = 10_000_000;
+        rig.start(0).run(20.3);
+        long usual = rig.report("a2-1", REGION_A).workNanosPerWindow();
+        for (int waking = 0; waking < 30; waking++) {
+            sleeper.pause();
+            rig.run(6);
+            sleeper.resume();
+            rig.run(0.15);
+        }
+        for (int tenths = 0; tenths < 50; tenths++) {
+            rig.run(0.1);
+            assertThat(rig.report("a2-1", REGION_A).workNanosPerWindow()).isLessThan(2 * usual);
+        }
+    }
+
     @Test
     void consolesNameAnIsolatedSiteAndCatchUpWithinThreeSeconds() {
         rig.start(HISTORY).run(70.3);

@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -11,6 +12,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -35,6 +37,7 @@ public final class Incidents {
     private final SortedSet<NodeId> stalling = new TreeSet<>();
     private SortedSet<String> cutOff = new TreeSet<>();
     private boolean storm;
+    private boolean behind;
     private long widespreadNanos;
     private long strainedNanos;
 
@@ -64,7 +67,8 @@ public final class Incidents {
             if (report != null && report.stallMillis() >= STALL_MILLIS) stalling.add(node.id());
         }
         if (isStrained()) strainedNanos = loop.nanos();
-        if (storm || isStrained()) widespreadNanos = loop.nanos();
+        behind = areMostQueriesLate(state);
+        if (storm || behind || isStrained()) widespreadNanos = loop.nanos();
     }
 
     public void noteFailure(NodeId node) {
@@ -84,11 +88,31 @@ public final class Incidents {
                 || failedNanos.size() > Math.max(MOST_CASUALTIES_AT_LEAST, nodes / NODES_PER_CASUALTY);
     }
 
+    /** While most queries are late everywhere, loads and lags come from the backlog, and say little of any one node. */
+    public boolean isBehind() {
+        return behind;
+    }
+
+    private boolean areMostQueriesLate(ClusterState state) {
+        List<Query> open = state.catalog().queries().stream()
+                .filter(query -> query.isOpen() && !query.isRegionalFeed())
+                .toList();
+        long late = open.stream()
+                .filter(query -> state.topology().sites().stream()
+                                .filter(Site::consoles)
+                                .flatMapToLong(site -> Lag.resultsBehind(view, site, query).stream())
+                                .min()
+                                .orElse(0)
+                        > Lag.ON_TIME_WINDOWS)
+                .count();
+        return late > Math.max(1, open.size() / 2);
+    }
+
     public boolean wasStrained() {
         return loop.nanos() - strainedNanos < CALM_NANOS;
     }
 
-    /** Whether the cluster as a whole has been neither cut nor strained for a while. Single failures don't count. */
+    /** Whether the cluster as a whole has not been cut, strained or behind for a while. Single failures don't count. */
     public boolean isCalm() {
         return loop.nanos() - widespreadNanos >= CALM_NANOS;
     }

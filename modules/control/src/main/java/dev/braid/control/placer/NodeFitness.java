@@ -216,6 +216,7 @@ public final class NodeFitness {
             if (seconds < LIMP_SECONDS
                     || incidents.isStorm()
                     || incidents.isStrained()
+                    || incidents.isBehind()
                     || slow.size() > most
                     || limpingSince.size() >= most
                     || limpingSince.containsKey(node)) continue;

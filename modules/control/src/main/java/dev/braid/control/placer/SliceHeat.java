@@ -48,7 +48,7 @@ final class SliceHeat {
     void add(long nowNanos, Sample sample, boolean isOneSlice) {
         recent.put(nowNanos, sample);
         recent.headMap(nowNanos - LASTING_NANOS, true).clear();
-        if (sample.work() > COOL_WORK || sample.size() > COOL_SIZE) warmNanos = nowNanos;
+        if (lasting().work() > COOL_WORK || lasting().size() > COOL_SIZE) warmNanos = nowNanos;
         if (Double.isNaN(firstSize)) firstSize = sample.size();
         if (isOneSlice) asOneSlice = lasting();
         else slicedNanos = nowNanos;

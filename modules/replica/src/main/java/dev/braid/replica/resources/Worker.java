@@ -43,6 +43,7 @@ public final class Worker {
     private List<Worker> sharers = List.of();
 
     private long windowNanos;
+    private long lastNanos;
     private long meanNanos;
     private long leastNanos;
     private int threads = 1;
@@ -111,10 +112,20 @@ public final class Worker {
 
     /** Charges the work since the last call to one window. */
     public void endWindow() {
-        meanNanos += (windowNanos - meanNanos) / (measured ? 4 : 1);
-        leastNanos = measured ? Math.min(windowNanos, leastNanos + leastNanos / 2 + 1) : windowNanos;
+        endWindow(windowNanos);
+    }
+
+    /** For a caller that counts by {@link #lastNanos}, since some of its work goes into no window. */
+    public void endWindow(long nanos) {
+        meanNanos += (nanos - meanNanos) / (measured ? 4 : 1);
+        leastNanos = measured ? Math.min(nanos, leastNanos + leastNanos / 2 + 1) : nanos;
         measured = true;
         windowNanos = 0;
+    }
+
+    /** What the work took whose outcome is being handed over. */
+    public long lastNanos() {
+        return lastNanos;
     }
 
     /** CPU time, since a stage that only waits for a busy core needs no more slices. */
@@ -148,7 +159,8 @@ public final class Worker {
     private <T> void conclude(Outcome<T> outcome, long window, Consumer<T> done) {
         if (outcome.error() instanceof OutOfMemoryError) meter.endAfterOverflow(code);
         if (stopped) return;
-        windowNanos += outcome.nanos();
+        lastNanos = outcome.nanos();
+        windowNanos += lastNanos;
         Throwable error = outcome.error();
         if (error == null) done.accept(Objects.requireNonNull(outcome.value()));
         else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error, window));

@@ -96,6 +96,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private long completeWindow;
     private long completeNanos;
     private long windowBytes;
+
+    /** What this window has cost. Wrong guesses, and runs that were given up, would make a stage look too large just when it is late. */
+    private long windowNanos;
+
+    private long guessNanos;
     /** The size of a window of which the mean doesn't know yet. It fades as the run moves on. */
     private long burstBytes;
 
@@ -458,6 +463,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
                         return;
                     }
                     assumptions = made;
+                    guessNanos = assignment.worker.lastNanos();
                     neededOptionalEdges = outcome.get().needsOptionalEdges();
                     Frame frame = Objects.requireNonNull(outcome.get().frame());
                     // A console node does nothing with a guess, so only a large one saves it time.
@@ -474,6 +480,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private void confirm() {
         assumptions = null;
         assignment.guessing.hit();
+        windowNanos += guessNanos;
         takeReady();
         performed(computation.confirm(), List.of(), true);
     }
@@ -497,7 +504,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         assignment.worker.run(isAwaited(), () -> computation.replay(ready), stateBytes -> {
             if (closed) return;
             assignment.stateBytes = stateBytes;
-            assignment.worker.endWindow();
+            assignment.worker.endWindow(assignment.worker.lastNanos());
             finishedNanos = loop.nanos();
             next = underWay.next();
             if (next == rightFrom) replay = null;
@@ -567,11 +574,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         assumptions = null;
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
-        assignment.worker.run(
-                isAwaited(),
-                right() ? next : Query.OPEN,
-                () -> computation.perform(step),
-                result -> performed(result, due, finish));
+        assignment.worker.run(isAwaited(), right() ? next : Query.OPEN, () -> computation.perform(step), result -> {
+            windowNanos += assignment.worker.lastNanos();
+            performed(result, due, finish);
+        });
     }
 
     private List<Computation.Delivery> takeReady() {
@@ -615,7 +621,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         advanceOwed = true;
         finishedNanos = loop.nanos();
         assignment.inputBytes.add(Math.max(1, windowBytes));
-        assignment.worker.endWindow();
+        assignment.worker.endWindow(windowNanos);
+        windowNanos = 0;
         assignment.headroom.endWindow(computation.takeStrain());
         neededOptionalEdges = result.needsOptionalEdges();
         boolean hasRoom = assignment.headroom.limitPercent() < SAFE_PERCENT
