@@ -53,7 +53,7 @@ public final class NodeCommand implements Tool {
         try (var node = new RunningNode(cluster, self, data, shell, platform -> {
             NodeCore member = NodeCore.start(platform, cluster, self, new SqlPlanner());
             lastWords.watch(member.replicas());
-            if (successor != null) successor.markOnce(member::ready, platform.loop());
+            if (successor != null) member.onceReady(platform.loop(), () -> successor.noteReady(platform.loop()));
             return member;
         })) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::noteStop));

@@ -20,6 +20,7 @@ import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.HeapUse;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.ReplicaHost;
@@ -107,6 +108,11 @@ public record NodeCore(
     /** Whether the node can do all of its work. */
     public boolean ready() {
         return control.catalog() != null && control.isCurrent() && control.isIngestReady() && results.ready();
+    }
+
+    public void onceReady(Loop loop, Runnable task) {
+        if (ready()) task.run();
+        else loop.schedule(200_000_000, () -> onceReady(loop, task));
     }
 
     /** What could keep the node from being ready comes first. */

@@ -1,9 +1,11 @@
 package dev.braid.node.release;
 
+import dev.braid.history.store.Scratch;
 import dev.braid.platform.Releases.Stage;
 import dev.braid.platform.Releases.Standby;
 import dev.braid.wire.Formats;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** What a node and its standby tell each other, in a private temporary directory. They are of different releases, so these lines never change. */
 record HandoverFiles(Path directory) {
@@ -50,10 +53,12 @@ record HandoverFiles(Path directory) {
         return read(MERGED);
     }
 
-    /** What it can't delete does no harm. */
     void delete() {
-        for (String name : List.of(VERDICT, MERGED, DRAFT, ""))
-            directory.resolve(name).toFile().delete();
+        try {
+            Scratch.deleteTree(directory);
+        } catch (IOException | UncheckedIOException cause) {
+            LoggerFactory.getLogger(HandoverFiles.class).debug("{} is left behind", directory, cause);
+        }
     }
 
     private void write(String name, Collection<String> lines) throws IOException {

@@ -1,6 +1,7 @@
 package dev.braid.node.release;
 
 import dev.braid.platform.Releases;
+import dev.braid.wire.Formats;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -53,6 +54,7 @@ public final class StagedReleases implements Releases {
             var builder = new ProcessBuilder(command).redirectError(Redirect.INHERIT);
             if (inherited != null) builder.inheritIO();
             builder.environment().put("BRAID_INSTALLED", installed.toString());
+            builder.environment().put(Successor.PREDECESSOR, String.valueOf(Formats.PROTOCOL));
             started = new Started(builder.start(), files, CompletableFuture.supplyAsync(Keeper::new));
         } catch (IOException cause) {
             refuse(cause.getMessage());

@@ -16,7 +16,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Release;
 import dev.braid.platform.Releases.Stage;
 import dev.braid.platform.Releases.Standby;
-import dev.braid.sql.SqlPlanner;
+import dev.braid.sql.CachingPlanner;
 import dev.braid.upgrade.Upgrade;
 import dev.braid.wire.Formats;
 import dev.braid.wire.MalformedException;
@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +45,12 @@ public final class Successor {
     /** Names the release that {@code bin/braid} starts on a data directory. */
     private static final String MARK = "release";
 
+    /** The variable that has the protocol of the node. */
+    static final String PREDECESSOR = "BRAID_NODES_PROTOCOL";
+
     private static final int STOPPED = 143;
     private static final long LOOK_MILLIS = 200;
+    private static final long MARK_AGAIN_NANOS = 10_000_000_000L;
     private static final int PORT_TRIES = 400;
 
     /** Reads the cluster file, as this release does. */
@@ -68,7 +71,8 @@ public final class Successor {
         Thread.ofPlatform().daemon().name("keeper").start(this::endWithKeeper);
         var turn = new FutureTask<>(this::awaitTurn);
         Thread.ofPlatform().daemon().name("lock").start(turn);
-        var planner = new SqlPlanner();
+        // The conversion then finds its plans made.
+        var planner = new CachingPlanner();
         ClusterFile.Bind ports;
         List<String> notes;
         try {
@@ -81,6 +85,12 @@ public final class Successor {
         try (var loop = new NettyLoop(Sockets.best(), Fatal::halt)) {
             loop.execute(() -> warmUp.start(loop));
             while (!CompletableFuture.supplyAsync(warmUp::isOver, loop::execute).join()) Thread.sleep(LOOK_MILLIS);
+        }
+        try {
+            if (!String.valueOf(Formats.PROTOCOL).equals(System.getenv(PREDECESSOR)))
+                Rehearsal.run(files.directory().resolve("rehearsal"), planner);
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("The standby is less warm, since its rehearsal failed: {}", failure.toString());
         }
         files.writeVerdict(new Standby(Release.VERSION, Stage.READY, Formats.OWN, notes));
         try (var _ = turn.get()) {
@@ -104,13 +114,12 @@ public final class Successor {
     }
 
     /** Until then a restart goes back to the release before, unless the directory has been converted. */
-    public void markOnce(BooleanSupplier isReady, Loop loop) {
+    public void noteReady(Loop loop) {
         try {
-            if (isReady.getAsBoolean()) mark();
-            else loop.schedule(LOOK_MILLIS * 1_000_000, () -> markOnce(isReady, loop));
+            mark();
         } catch (IOException cause) {
             LOG.warn("A restart would go back to the release before, since {}", cause.toString());
-            loop.schedule(50 * LOOK_MILLIS * 1_000_000, () -> markOnce(isReady, loop));
+            loop.schedule(MARK_AGAIN_NANOS, () -> noteReady(loop));
         }
     }
 
