@@ -47,7 +47,7 @@ A table keeps what its baseline has. The windows name each site whose rows they 
 
 - A site that returns after the retention time leaves a gap, which begins before the cut. For a whole region, rewinds had prevented that. They were 290 lines, and held the region's logs without a limit of time.
 - Overlapping outages add up. If the first site returns while a second is out, the table goes back to before the first went, and does without the second from there.
-- A return replays the absence, and windows are late meanwhile.
+- A return replays the absence. After 10 minutes away that made no window late in the simulator, and after 40 minutes one, by 0.8 s. So the site now stays out for 5 ms more, and twice the dearest stage's time, for each second of it. That is an estimate, and was not tried on real processes.
 - Such a query still takes a new version at each change of sites. An epoch would need a baseline for each variant, which is a version in all but name.
 
 A user who wants what consoles saw writes the sums as a query, and takes the `LATEST` of its results. That is bounded at 10,000 rows a second, which is why it can't be done for them.
@@ -56,7 +56,8 @@ The refusal of a `LATEST` over a `HAVING` stays too, since [late rows still can'
 ## Checks
 
 `ResultCheck` follows each baseline back through the versions that wrote it, and feeds its reference the sites that each of them counted. It also demands that every site which one of them left out is named, whatever the baseline says of itself.
-`DrawnOutagesTest` takes four such queries through overlapping cuts, power losses, suspensions, replacements and lost disks. Eight seeds of ten steps passed.
+`DrawnOutagesTest` takes four such queries through overlapping cuts, power losses, suspensions, replacements and lost disks. Eight seeds of ten steps passed, and so did 48 of the simulator's own.
+With a planted bug, by which a baseline forgets the sites that it lacks, its first seed fails. Nine of the simulator's own seeds missed that bug, so it is not among those that CI plants.
 
 ## A baseline from yesterday, by prefix
 

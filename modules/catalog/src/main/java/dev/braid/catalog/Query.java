@@ -169,28 +169,13 @@ public record Query(
 
     /** A version that gives the very same rows for these windows. */
     public Query copy(long newId, long first, long end) {
-        List<TableUse> settled = tables.stream()
-                .map(use -> use.with(use.baseline(), null, use.reserves()))
-                .toList();
-        return new Query(
-                newId,
-                name,
-                sql,
-                plan,
-                first,
-                end,
-                null,
-                OPEN,
-                inputFromWindow,
-                trios,
-                leftOutSites,
-                priority,
-                null,
-                settled,
-                lineage,
-                hasThirdSite,
-                lastSite,
-                timeline);
+        return spanning(first, end).endingAt(end, null).changed(copy -> {
+            copy.id = newId;
+            copy.pausedBecause = null;
+            copy.tables = tables.stream()
+                    .map(use -> use.with(use.baseline(), null, use.reserves()))
+                    .toList();
+        });
     }
 
     /** Whether it only gives windows that were in doubt when its original failed. */
@@ -434,6 +419,7 @@ public record Query(
 
     /** The parts that change in a version's life. */
     private final class Copy {
+        long id = id();
         QueryPlan plan = plan();
         long firstWindow = firstWindow();
         long endWindow = endWindow();

@@ -9,6 +9,7 @@ import dev.braid.operators.plan.StageTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -80,6 +81,11 @@ public record TableUse(
     /** Those that a later version can begin from. */
     public Stream<Baseline> starts() {
         return Stream.concat(Stream.ofNullable(baseline), reserves.stream());
+    }
+
+    /** The one that a left-out site's return would go back to. */
+    public Optional<Baseline> reserveOf(String site, List<String> leftOut) {
+        return starts().min(Baseline.forReturnOf(site, leftOut));
     }
 
     public List<Baseline.Checkpoint> checkpoints() {

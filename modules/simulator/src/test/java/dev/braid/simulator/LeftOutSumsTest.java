@@ -76,6 +76,18 @@ class LeftOutSumsTest extends TableScenario {
     }
 
     @Test
+    void aReturnWaitsUntilItsAbsenceHasBeenReplayed() {
+        start(DERIVED_TABLE);
+        suspendS1(86_400);
+        keysAfter(2400);
+        long resumed = Windows.of(world.millis());
+        order("s1/resume");
+        await(() -> lastWindow().leftOutSites().isEmpty());
+        assertWhole();
+        assertThat(deliveries.lateFrom(resumed)).isEmpty();
+    }
+
+    @Test
     void aLongWindowCountsEachRowOnce() {
         startScript(PANES, PLANNER);
         suspendS1(86_400);

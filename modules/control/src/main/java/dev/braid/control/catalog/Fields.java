@@ -55,10 +55,6 @@ public final class Fields {
         return in.bounded(Integer.MAX_VALUE);
     }
 
-    public static void writeDouble(WireWriter out, double value) {
-        out.i64(Double.doubleToLongBits(value));
-    }
-
     public static double readDouble(WireReader in) {
         return Double.longBitsToDouble(in.i64());
     }

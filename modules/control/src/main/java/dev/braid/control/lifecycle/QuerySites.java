@@ -100,11 +100,14 @@ public final class QuerySites {
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
+        Query version = Objects.requireNonNull(state.findQuery(query.id()));
+        List<String> returning = version.leftOutSites().stream()
+                .filter(site -> !draft.suspendedSites.contains(site)
+                        && !query.leftOutSites().contains(site))
+                .toList();
+        long end = readyAt(state, query) + ReplayedPast.returnWindows(view, state, version, returning);
         Handovers.begin(
-                state,
-                draft,
-                Handover.planned(
-                        query.name(), new Handover.Renew(query, admits), readyAt(state, query), draft.version));
+                state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
     }
 
     /** The same with no new version. False if that can't be. */

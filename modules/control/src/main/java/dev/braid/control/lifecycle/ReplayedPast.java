@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableUse;
 import dev.braid.control.catalog.ClusterState;
@@ -13,6 +14,8 @@ import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Windows;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The past that a new text of a query takes from the logs and raw history: all that it looks back on, unless the query is younger or that input has
@@ -46,7 +49,8 @@ public final class ReplayedPast {
         long now = view.ahead(state.chain(old.name()), 0);
         long all = now - inputFrom(view, state, old, plan, now);
         long past = Math.min(all, LookBack.besidesPanes(plan));
-        double affordableSpeed = SPARE_BYTES_PER_SECOND / (double) Math.max(1, mostInputBytes(view, state, old));
+        double affordableSpeed = SPARE_BYTES_PER_SECOND
+                / (double) Math.max(1, most(view, state, old, Replicas.Report::inputBytesPerWindow));
         // The windows of the wait itself come live.
         double cautious = Math.min(LONGEST_CAUTION_WINDOWS, (double) past / (1 + affordableSpeed));
         return (long) Math.max(cautious, (double) past / REPLAY_SPEED)
@@ -60,13 +64,24 @@ public final class ReplayedPast {
                         .noneMatch(use -> panes.id().equals(use.table().id())));
     }
 
-    /** The most that one of a version's replicas takes in for a window. The next text is taken to be like it. */
-    private static long mostInputBytes(ClusterView view, ClusterState state, Query version) {
+    /** How much later these sites should return to a version, so that its tables have replayed their absence by then. A replay gets about half a core. */
+    static long returnWindows(ClusterView view, ClusterState state, Query version, List<String> sites) {
+        long now = view.present(version.plan());
+        long oldest = version.tables().stream()
+                .flatMap(use -> sites.stream().flatMap(site -> use.reserveOf(site, version.leftOutSites()).stream()))
+                .mapToLong(Baseline::fromWindow)
+                .reduce(now, Math::min);
+        double workSeconds = most(view, state, version, Replicas.Report::workNanosPerWindow) / 1e9;
+        return (long) ((double) (now - oldest) * Math.min(1, 1.0 / SUMMING_SPEED + 2 * workSeconds));
+    }
+
+    /** The greatest of some figure among a version's replicas. The next version is taken to be like it. */
+    private static long most(
+            ClusterView view, ClusterState state, Query version, ToLongFunction<Replicas.Report> figure) {
         return state.chain(version.name()).stream()
                 .flatMap(running -> state.catalog().replicasFor(running).stream())
-                .mapToLong(replica -> view.report(ReplicaId.of(replica)) instanceof Replicas.Report report
-                        ? report.inputBytesPerWindow()
-                        : 0)
+                .flatMap(replica -> Stream.ofNullable(view.report(ReplicaId.of(replica))))
+                .mapToLong(figure)
                 .max()
                 .orElse(0);
     }

@@ -72,7 +72,7 @@ public final class CheckpointHolders {
         var regions = new TreeSet<>(Zones.regions(state.topology(), version.trios()));
         regions.add(state.topology().site(site).region());
         return version.tables().stream()
-                .flatMap(use -> use.starts().min(Baseline.forReturnOf(site, version.leftOutSites())).stream())
+                .flatMap(use -> use.reserveOf(site, version.leftOutSites()).stream())
                 .flatMap(baseline -> baseline.checkpointsFor(regions).stream())
                 .filter(checkpoint -> !canBeFetched(checkpoint))
                 .flatMap(checkpoint -> checkpoint.holders().stream())
