@@ -143,7 +143,8 @@ SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts
             drop();
             // A restore doesn't say from which window its queries run.
             for (JsonNode query : backup.path("queries"))
-                if (droppable.contains(query.path("name").asText()))
+                if (query.path("name").asText() instanceof String name
+                        && (droppable.contains(name) || name.startsWith(StackOperations.TOP)))
                     client.texts.sent(query.path("sql").asText());
             client.within(PAUSE, () -> client.request("restore", "POST catalog/restore", backup.toString()));
         });

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** Replaces the queries of a stack, at any level, and adds and drops readers at its top. */
 public final class StackOperations {
+    /** Begins the names of the readers that come and go. */
+    static final String TOP = "top";
+
     private static final List<String> BOTTOM = List.of("counts", "slow_counts");
     private static final List<String> STACK = Stream.concat(
                     BOTTOM.stream(), Stream.of("layer1", "layer2", "layer3", "layer4"))
@@ -70,7 +73,7 @@ public final class StackOperations {
     }
 
     private void addAndDropATop() {
-        String name = "top" + tops++;
+        String name = TOP + tops++;
         String start = client.random.nextBoolean() ? "" : "?from=-" + client.random.nextInt(1, 8);
         client.request(
                 "create a reader",
