@@ -27,6 +27,7 @@ Questions about raw rows need a current catalog already.
 ## The guesses from files' times stay
 
 Creation times and bookmarks could have gone. But they need no witness, so they alone cover the table trio, senders that echo nothing, and restores that lose under a second. Deleting them would have made those losses silent.
+Witnesses at other nodes have since narrowed the last two, but a cluster of three nodes has none, and the table trio no marks.
 
 ## Stubs: the last moments, and machines that keep their memory
 
@@ -71,7 +72,7 @@ A member's index answers that at once, so every stub is looked up, and the break
 
 A sender's stub could also stop a trio a second time, after the operator had told it to go on from one disk. Marks from before that order are now accounted for.
 
-`SnapshotsTest` takes machines back with their memory by running a second world with the same seed. It has not been tried with real virtual machines.
+`SnapshotsTest` takes machines back with their memory by running a second world with the same seed. It has not been tried with real virtual machines. On real processes, `checks/campaigns/snapshots.py 1 0 brief` passed its one run.
 
 The price is a signature for each receipt. In a loop that only gives and hears marks, for 5,000 senders on a busy machine, three alternating runs took this thread CPU time for each batch:
 

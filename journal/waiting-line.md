@@ -47,7 +47,8 @@ With the trio on one core of a full machine it ended 10 s behind, against 7. `pa
 
 Two runs gave up on sound probes after their grace and declared failover time: 230 late batches with the pacer switched off, which is the shipped behaviour, and 1,405 with the line. In both, the probes' core was about 95% busy.
 That program hedges only when it has no reply to read, so it may itself have broken the 500 ms that it declares. We timed that in one later run, which had no late batch: a round of hedges took up to 4.8 s.
-So that is the likely cause, but a fault of the nodes is not ruled out. It also means that these storms had fewer hedges than real ones. The program should be mended before the next comparison.
+So that is the likely cause, but a fault of the nodes is not ruled out. It also means that these storms had fewer hedges than real ones. The program now hedges amid replies too, and reports its longest round.
+In one run with 600 probes, a pause and a restart on two busy cores, that was 332 ms. The trio fell 31 s behind, and no batch was late.
 
 ## The compilers
 
