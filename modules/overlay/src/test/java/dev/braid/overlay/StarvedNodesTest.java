@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that get little CPU look like failing paths. Answering that with more traffic would starve them further. */
 class StarvedNodesTest {
@@ -43,6 +45,28 @@ class StarvedNodesTest {
     void longStalls() {
         starve(1.5);
         assertThat(job.largeMillis(100)).isLessThan(10_000);
+    }
+
+    /** As when all share one machine that is full, and so does their network. They used to send three times the packets. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 2})
+    void fullMachinesSendNoMorePackets(double longestSeconds) {
+        var globe = new Globe(BadNetworkTest.SEED, 20, 3);
+        new Lanternet(globe, true);
+        long calm = packets(globe);
+        globe.network.change(path -> path.jitterNanos = (long) (1e9 * longestSeconds));
+        for (Machine machine : globe.world.machines()) {
+            machine.load = 1;
+            stutter(globe, machine, longestSeconds, 0.04);
+        }
+        for (int span = 0; span < 3; span++) assertThat(packets(globe)).isLessThan(calm * 5 / 4);
+    }
+
+    private static long packets(Globe globe) {
+        long before =
+                globe.network.paths().stream().mapToLong(path -> path.packets).sum();
+        globe.run(10);
+        return globe.network.paths().stream().mapToLong(path -> path.packets).sum() - before;
     }
 
     @Test
@@ -93,9 +117,15 @@ class StarvedNodesTest {
     }
 
     private void stutter(Machine machine, double longestSeconds) {
+        stutter(globe, machine, longestSeconds, longestSeconds / 3);
+    }
+
+    private void stutter(Globe globe, Machine machine, double longestSeconds, double longestRunSeconds) {
         double stall = random.nextDouble(longestSeconds);
         machine.pause();
         globe.after(stall, machine::resume);
-        globe.after(stall + random.nextDouble(longestSeconds / 3), () -> stutter(machine, longestSeconds));
+        globe.after(
+                stall + random.nextDouble(longestRunSeconds),
+                () -> stutter(globe, machine, longestSeconds, longestRunSeconds));
     }
 }

@@ -9,6 +9,8 @@ public final class CongestionDetector {
     static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
 
     private static final long STALLING_NANOS = 100 * Nanos.MILLI;
+    private static final long MAX_STARVED_NANOS = 3 * Nanos.SECOND;
+    private static final int STALLS_IN_A_ROUND_TRIP = 4;
     private static final long MAX_ALLOWANCE_NANOS = 300 * Nanos.MILLI;
     /** More than this is taken for overflow even with no queue in sight, since some bottlenecks hardly buffer. */
     private static final double MAX_RANDOM_LOSS = 0.35;
@@ -79,7 +81,11 @@ public final class CongestionDetector {
      */
     private boolean blamesBusyEnd(long now) {
         long memoryNanos = bottleneck.paced() ? Congestion.REMEMBERED_NANOS : Bottleneck.OVERFLOW_MEMORY_NANOS;
-        return (delays.peerBusy() || node.busy(now)) && bottleneck.sinceOverflowNanos(now) > memoryNanos;
+        return hasBusyEnd(now) && bottleneck.sinceOverflowNanos(now) > memoryNanos;
+    }
+
+    public boolean hasBusyEnd(long now) {
+        return delays.peerBusy() || node.busy(now);
     }
 
     /** Inside a region, and between machines that stall, a busy process is the likelier cause until packets are dropped. */
@@ -143,8 +149,9 @@ public final class CongestionDetector {
         return reach == Nearness.WORLD ? node.congestion.state(now) : Congestion.State.CLEAR;
     }
 
-    /** How much longer an answer may take because of queues that this path has not met yet. */
+    /** How much longer an answer may take because of queues that this path has not met yet, or of a starved machine. */
     public long allowanceNanos(long now) {
+        if (node.starved()) return Math.min(STALLS_IN_A_ROUND_TRIP * node.starvedNanos(), MAX_STARVED_NANOS);
         return reach == Nearness.WORLD ? Math.min(node.congestion.longestQueueNanos(now), MAX_ALLOWANCE_NANOS) : 0;
     }
 

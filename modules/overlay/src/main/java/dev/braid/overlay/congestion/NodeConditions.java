@@ -13,7 +13,10 @@ public final class NodeConditions {
     /** Work comes in a burst each second, so a machine that is half busy is full while the frames come. */
     private static final double BUSY_LOAD = 0.5;
 
+    private static final double FULL_LOAD = 0.9;
+
     private static final long BUSY_MEMORY_NANOS = 10 * Nanos.SECOND;
+    private static final long STARVED_NANOS = 200 * Nanos.MILLI;
     private static final int LOSS_SAMPLES = 1000;
     /** Two losses in a run of samples reach this, and one doesn't. */
     private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
@@ -21,16 +24,18 @@ public final class NodeConditions {
     /** On the way to any other region. */
     public final Congestion congestion;
 
-    private final WindowedMax stalls;
+    private final WindowedMax stalls, stallsWhileFull;
     private double loss;
     private @Nullable DelayEstimator witness;
     private long witnessedNanos;
     private long witnessedAt;
     private long busyAt;
+    private boolean full;
 
     NodeConditions(long now) {
         congestion = new Congestion(now);
         witnessedAt = busyAt = now - Nanos.AGES;
+        stallsWhileFull = new WindowedMax(3 * Nanos.SECOND, now);
         stalls = new WindowedMax(5 * Nanos.SECOND, now);
     }
 
@@ -56,13 +61,25 @@ public final class NodeConditions {
 
     public void sampleLoad(double load, long now) {
         if (load >= BUSY_LOAD) busyAt = now;
+        full = load >= FULL_LOAD;
     }
 
     public boolean busy(long now) {
         return now - busyAt < BUSY_MEMORY_NANOS;
     }
 
+    /** Whether the machine is so full that even the loop waits. Silence then says little, and more packets make it worse. */
+    public boolean starved() {
+        return starvedNanos() > 0;
+    }
+
+    /** How long it has waited. */
+    long starvedNanos() {
+        return stallsWhileFull.value() < STARVED_NANOS ? 0 : stallsWhileFull.value();
+    }
+
     public void timerRan(long lateNanos, long now) {
+        stallsWhileFull.add(full ? lateNanos : 0, now);
         // A long pause is a single event, and says nothing about the packets that come after it.
         stalls.add(lateNanos < PAUSE_NANOS ? lateNanos : 0, now);
     }

@@ -34,7 +34,7 @@ public interface Link {
         return false;
     }
 
-    /** Whether packets wait in a full queue on the way there or back. */
+    /** Whether packets wait in a full queue on the way there or back, or for this machine's processor. */
     default boolean jammed() {
         return false;
     }

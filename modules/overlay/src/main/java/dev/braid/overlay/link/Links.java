@@ -174,9 +174,9 @@ public final class Links {
         return node.equals(geography.self().id());
     }
 
-    /** Whether some cable from this node is so full that anything sent for safety's sake does harm. */
+    /** Whether this machine, or some cable from it, is so full that anything sent for safety's sake does harm. */
     public boolean jammed() {
-        return conditions.congestion.present(loop.nanos());
+        return conditions.congestion.present(loop.nanos()) || conditions.starved();
     }
 
     /** How long ago this node last stood still for some seconds. */

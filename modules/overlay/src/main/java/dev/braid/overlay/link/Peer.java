@@ -151,7 +151,7 @@ public final class Peer implements Link {
 
     @Override
     public boolean jammed() {
-        return paths.primary.path().jammed(links.loop.nanos());
+        return links.conditions.starved() || paths.primary.path().jammed(links.loop.nanos());
     }
 
     public Direct direct() {

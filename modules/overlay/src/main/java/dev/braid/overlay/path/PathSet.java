@@ -139,7 +139,11 @@ public final class PathSet {
             if ((path.down() || hasNeedlessRelay(path)) && path != primary.path()) drop(path);
         }
         failingStandbys.add(failing, now);
-        boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
+        // A busy machine answers late by every path.
+        long usualNanos = direct.feedback.hasBusyEnd(now)
+                ? direct.delays.recentRoundTripNanos()
+                : direct.delays.leastRoundTripNanos();
+        boolean poor = direct.cost() > 2 * usualNanos + 100 * Nanos.MILLI;
         if (selector.lead(now) == null) gamble(now);
         else if (primary.isDirect() && (direct.sound() ? direct.jammed(now) : direct.overrun(now))) sitOutJam(now);
         else if (!primary.isDirect() || direct.suspect() || poor) widen(now);
