@@ -3,7 +3,7 @@ about: >
   by themselves, and take them back. It needs 180 processes.
 warm_up: 50
 duration: 175
-cluster: {sites: 60}
+cluster: {sites: 60, ready_within: 300}
 probes: {count: 600, rows_per_second: 20000, naive_pct: 0, binary: true, join_over: 25}
 routes: {feeds: 5}
 consoles: {count: 30, sites: 6, queries_each: 10}

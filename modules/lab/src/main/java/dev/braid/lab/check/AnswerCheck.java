@@ -72,7 +72,7 @@ final class AnswerCheck {
         if (any.leftOut().isEmpty()) return;
         evidence.seen.add("left_out");
         if (!evidence.scenario.expect().mayLeaveOut().containsAll(any.leftOut()))
-            evidence.findings.add(Promise.EXACT, what + " leaves out " + any.leftOut() + ", which nobody suspended");
+            evidence.findings.add(Promise.SITES, what + " leaves out " + any.leftOut());
     }
 
     /** A replaced query may go on to its next version at any window, but never back. */

@@ -1,5 +1,8 @@
 package dev.braid.lab.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.lab.plan.LabFiles;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.OverlaySample;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes said of their overlay over some seconds, as {@code scenarios/README.md} defines it. */
@@ -22,6 +26,14 @@ public record OverlayFigures(
         long refusedClaims,
         double repairedPct) {
     private static final int MINUTE_SECONDS = 60;
+
+    /** Asking every node each second is work for the nodes and the lab, so a run asks only if it must. */
+    public static boolean areLimitedBy(Scenario scenario) {
+        JsonNode figures = LabFiles.MAPPER.valueToTree(new OverlayFigures(0, 0, 0, 0, 0, 0, 0, 0));
+        return scenario.phases().values().stream()
+                .flatMap(phase -> Stream.concat(phase.atMost().keySet().stream(), phase.atLeast().keySet().stream()))
+                .anyMatch(figures::has);
+    }
 
     /** Null if no node was asked. */
     static @Nullable OverlayFigures of(RunFacts evidence, Period span) {

@@ -3,6 +3,7 @@ package dev.braid.lab.record;
 /** What a run is held to. A slow machine alone can break those that depend on speed. */
 public enum Promise {
     EXACT("every window equals the oracle's", false),
+    SITES("windows leave out only the sites that the scenario names", false),
     NO_GAP("every window arrives, in order", false),
     NO_REPEAT("no window arrives twice", false),
     NO_FALSE_ALARM("late and stale never come before the deadline", false),

@@ -1,6 +1,7 @@
 package dev.braid.lab.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.lab.check.OverlayFigures;
 import dev.braid.lab.load.Load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
@@ -79,7 +80,7 @@ public final class Run implements AutoCloseable {
             nodes.close();
             throw e;
         }
-        if (!scenario.phases().isEmpty()) nodes.watchOverlay(tokens.read());
+        if (OverlayFigures.areLimitedBy(scenario)) nodes.watchOverlay(tokens.read());
         Clock times = Clock.of(scenario, System.currentTimeMillis() / 1000 + LEAD_SECONDS);
         clock = times;
         Consumer<String> sayTimed =

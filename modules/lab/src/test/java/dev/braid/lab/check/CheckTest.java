@@ -130,6 +130,18 @@ class CheckTest {
                 .isEqualTo(new OverlayFigures(5, 1, 6, 1, 0, 150, 0, 0));
     }
 
+    @Test
+    void nodesAreAskedForTheirRoutesOnlyIfALimitNeedsThem() throws IOException {
+        assertThat(asksNodes("at_most: {p99_ms: 850}")).isFalse();
+        assertThat(asksNodes("at_most: {route_changes: 4}")).isTrue();
+        assertThat(asksNodes("at_least: {relays: 6}")).isTrue();
+    }
+
+    private boolean asksNodes(String limits) throws IOException {
+        return OverlayFigures.areLimitedBy(planWith(List.of("phases={all: {from: 0, until: 5, " + limits + "}}"))
+                .scenario());
+    }
+
     private List<Promise> brokenBy(String limits) throws IOException {
         var phases = "phases={calm: {from: 0, until: 5}, slow: {from: 5, until: 7, " + limits + "}}";
         return new Check(planWith(List.of(phases)), records())
@@ -160,7 +172,7 @@ class CheckTest {
     @Test
     void catchesASiteLeftOutUnasked() throws IOException {
         answers.add(changed(answers.remove(2 * VICTIM), 0, List.of("nyc")));
-        assertBreaks(Promise.EXACT);
+        assertBreaks(Promise.EXACT, Promise.SITES);
     }
 
     @Test
