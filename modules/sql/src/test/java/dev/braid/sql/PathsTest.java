@@ -112,7 +112,7 @@ class PathsTest {
             SELECT SUM(n) OVER (PARTITION BY tag ORDER BY ts) AS s FROM m # HOP
             SELECT SUM(n) OVER (PARTITION BY tag ORDER BY n RANGE 2 PRECEDING) AS s FROM m # ROWS
             SELECT SUM(n) OVER (PARTITION BY tag ORDER BY n ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) AS s FROM m # EXCLUDE
-            SELECT SUM(n) OVER (ORDER BY n) AS s FROM m # pairs every row
+            SELECT SUM(n) OVER (ORDER BY n) AS s FROM m # PARTITION BY a column
             SELECT SUM(n) FILTER (WHERE ok) OVER () AS s FROM m # CASE
             SELECT LEAD(n) OVER (ORDER BY n) AS s FROM m # LEAD
             """)

@@ -37,6 +37,9 @@ public final class FunctionMain {
 
     private static final int MOST_REASON_CHARS = 500;
 
+    /** A call whose child processes were killed under it may return, with a wrong result. */
+    private static volatile boolean isEnding;
+
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Map<Signature, Method> methods = new HashMap<>();
 
@@ -67,6 +70,7 @@ public final class FunctionMain {
     }
 
     private static void end(int status) {
+        isEnding = true;
         try {
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
         } finally {
@@ -80,6 +84,7 @@ public final class FunctionMain {
             var reply = new WireWriter();
             while (true) {
                 answer(Messages.receive(in), reply);
+                while (isEnding) LockSupport.park();
                 Messages.send(reply, out);
             }
         } catch (IOException _) {

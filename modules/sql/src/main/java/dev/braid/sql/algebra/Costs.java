@@ -117,6 +117,10 @@ public final class Costs {
         };
     }
 
+    public static boolean hasLargeGroups(Rel rel, List<Expr> keys) {
+        return areCoarse(rel, keys) && !hasFewRows(rel);
+    }
+
     private static boolean areCoarse(Rel rel, List<Expr> keys) {
         return keys.stream().allMatch(key -> RelLineage.isCoarse(rel, key));
     }

@@ -236,6 +236,10 @@ final class OverBinder {
     private static Rel withFrames(
             Rel rel, Rel rows, List<Integer> groups, List<SortKey> order, AggregateCall aggregate, Total total) {
         Frame frame = total.frame();
+        if (Costs.hasLargeGroups(rows, Lists.map(groups, rows.columnRefs()::get)))
+            throw total.at()
+                    .refuse("an aggregate with OVER and ORDER BY pairs each row with all of its group; "
+                            + "PARTITION BY a column with many values, or GROUP BY the rows first");
         Rel left = new Rel.TopN(rel, groups, order, 0, Rel.TopN.NO_LIMIT, frame.ranking());
         Rel right = new Rel.TopN(rows, groups, order, 0, Rel.TopN.NO_LIMIT, frame.ranking());
         Expr distance = Expr.call(
