@@ -111,8 +111,9 @@ public final class UpgradeCommand implements Tool {
         }
         String prefix = page.path("stage").asText().equals("waiting") ? "Waiting: " : "  ";
         page.path("reasons").forEach(reason -> say(prefix + reason.asText()));
-        if (!page.path("away").isEmpty())
-            say("Out of reach, and left out: " + names(page.path("away")) + ". Run this again when they are back.");
+        if (page.path("away").isEmpty()) return;
+        String away = "Out of reach, and left out: " + names(page.path("away")) + ".";
+        say(page.path("stage").asText().equals("done") ? away + " Run this again when they are back." : away);
     }
 
     private static String names(JsonNode list) {

@@ -36,6 +36,9 @@ final class Replanning {
             .thenComparingLong(Table::firstWindow)
             .thenComparing(table -> !table.hasShares());
 
+    /** How the note on a query ends that asks nothing of the operator. */
+    static final String ROUTINE = " goes on with a new version";
+
     private static final int WINDOWS_AFTER_A_SWITCH = 40;
 
     private record Next(Query version, QueryPlan plan, boolean isAsStored, List<TableHeirs.Heir> tables) {}
@@ -145,7 +148,7 @@ final class Replanning {
         }
         Handover calledOff = stored.findHandover(version.name());
         if (next.isAsStored() && keepsItsTables && calledOff == null) return;
-        notes.accept(version.name() + " goes on with a new version"
+        notes.accept(version.name() + ROUTINE
                 + (calledOff == null ? "" : ", and the change that was under way is called off"));
         // A node that is a version ahead may have ended that change, so its hold stays.
         long hold = Math.min(storedPlansEnd(version), calledOff == null ? Query.OPEN : calledOff.earliestEnd());

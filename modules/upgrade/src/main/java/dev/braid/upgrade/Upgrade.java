@@ -1,5 +1,6 @@
 package dev.braid.upgrade;
 
+import java.util.Comparator;
 import dev.braid.operators.plan.Planner;
 import dev.braid.wire.Formats;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class Upgrade {
         for (int tries = 1; ; tries++)
             try {
                 Upgrade upgrade = prepare(directory, planner);
-                return format < Formats.STORAGE ? upgrade.notes() : List.of();
+                return format < Formats.STORAGE ? upgrade.notes().stream().sorted(Comparator.comparing(note -> note.endsWith(Replanning.ROUTINE))).toList() : List.of();
             } catch (NoSuchFileException | UncheckedIOException expiredMeanwhile) {
                 if (tries == MOST_TRIES) throw expiredMeanwhile;
             }
