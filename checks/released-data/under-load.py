@@ -20,6 +20,10 @@ consoles = {query: c.watch("a-1", query, first) for query in QUERIES}
 rows = lambda: [{"k": random.randrange(10**6)} for _ in range(200)]
 probes = [Probe(c, c.at[site], f"{site}-{n}", rows, "s") for site in c.at for n in range(3)]
 time.sleep(75)
+for node in c.nodes:
+    checked = braid("check-data", c.data(node))
+    say(node, "while it runs:", checked.stdout.strip())
+    need(checked.returncode == 0 and "format 4" not in text_of(c.data(node) + "/owner"), "the check failed: " + checked.stderr)
 c.kill(*c.nodes)
 stopped = this_window()
 had = {query: list(console.windows) for query, console in consoles.items()}

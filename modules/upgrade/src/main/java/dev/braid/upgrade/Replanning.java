@@ -148,7 +148,8 @@ final class Replanning {
         }
         Handover calledOff = stored.findHandover(version.name());
         if (next.isAsStored() && keepsItsTables && calledOff == null) return;
-        notes.accept(version.name() + ROUTINE
+        notes.accept(version.name()
+                + ROUTINE
                 + (calledOff == null ? "" : ", and the change that was under way is called off"));
         // A node that is a version ahead may have ended that change, so its hold stays.
         long hold = Math.min(storedPlansEnd(version), calledOff == null ? Query.OPEN : calledOff.earliestEnd());

@@ -1,6 +1,5 @@
 package dev.braid.upgrade;
 
-import java.util.Comparator;
 import dev.braid.operators.plan.Planner;
 import dev.braid.wire.Formats;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +73,11 @@ public final class Upgrade {
         for (int tries = 1; ; tries++)
             try {
                 Upgrade upgrade = prepare(directory, planner);
-                return format < Formats.STORAGE ? upgrade.notes().stream().sorted(Comparator.comparing(note -> note.endsWith(Replanning.ROUTINE))).toList() : List.of();
+                return format < Formats.STORAGE
+                        ? upgrade.notes().stream()
+                                .sorted(Comparator.comparing(note -> note.endsWith(Replanning.ROUTINE)))
+                                .toList()
+                        : List.of();
             } catch (NoSuchFileException | UncheckedIOException expiredMeanwhile) {
                 if (tries == MOST_TRIES) throw expiredMeanwhile;
             }
