@@ -85,6 +85,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [replica-recovery](replica-recovery.md) | Getting a replica level again |
 | [room-ahead](room-ahead.md), [key-ranges](key-ranges.md) | Splitting one key range at a time, by copying its state |
 | [crowded-regions](crowded-regions.md) | Keeping a busy region's stages at home, and declaring a peak |
+| [busy-console-members](busy-console-members.md) | Keeping replicas off members that serve consoles, and global slices on short paths |
 | [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
 | [fan-in](fan-in.md) | Merging neighbouring trios' frames on the way |
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |

@@ -95,3 +95,28 @@ So a stage of 40 ms is still late five times in eight. The scripted cases hold 2
 
 A final replica may not read a producer at its own site. With one of three sites drained, the other twin and the other final replica can be on one node, and its crash held windows until the repair.
 Such a consumer now calls a stand-in when the replicas that it *may* read are silent, at another site if the dead one had no mate. We first let that stand-in compute. It began where its living twin stood, a window too late. It now only passes that twin's frames on.
+
+## Stages with a baseline
+
+These got no stand-in, so one frozen node at every site held their query until it woke. And when both replicas died, they took the only copies of the baseline with them.
+
+The first needed only the rule to go. A stand-in that passes frames on spools and reports them, which is all that a suspension's proof asks of it. It never says that a table is lost, and a paused replica now answers everyone but its twins, so that no stand-in is called for it.
+
+| For the second | Verdict |
+| --- | --- |
+| Replay the table's whole input | Only while it is under five minutes old. It would have passed the test as it stood, and helped no real table. |
+| The placer names the stand-ins as further holders | Built, and dropped. Two copies at one site then counted as safe, which took more rules, and the loss of all holders could be the loss of the catalog's majority. |
+| **A stand-in keeps a copy for itself, of up to 16 MiB** | Chosen. The placer doesn't know of it. It costs two fetches inside a site each minute, and one wasted read of a larger table. |
+
+In `DeadlinesTest`, all 27 choices of frozen nodes are now on time for the table too, and so is the death of both replicas of a table that is six minutes old. Without the copy, that one's windows took up to 27 s. Those tables are tiny. No real run had one, and no planted bug aims at this.
+
+## Does a double fault cost at most 3 s?
+
+Up to about 50 ms a window. `stand-in.yaml` on six shared cores, with the machine's load at 80 to 100, one run each. The worst window in ms:
+
+| Stage's work and state | Freezes | Deaths |
+| --- | --- | --- |
+| 6 ms, 6 MB | 1,278; 1,542; 1,539 | 1,529 |
+| 59 ms, 175 MB | **3,151**; 2,445; 2,585 | 2,355 |
+
+The scripted stage replays 60 windows at their full cost, and takes 3.2 s at 40 ms and 6.9 s at 100. A slice is split only at 100 ms, so the heaviest miss the 3 s. Only a warm third replica, or several stand-ins for one slice, would change that.

@@ -16,6 +16,7 @@ import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +86,12 @@ class DeadlinesTest extends RegionsScenario {
         startWatched(regions(3, 3, 3));
         run(1000L * ageSeconds);
         Query busiest = cluster.catalog().queries().getLast();
+        for (Machine machine : world.machines())
+            assertThat(machine.disk().copy().keySet().stream()
+                            .filter(file -> file.contains("/checkpoint.") && file.endsWith(".-1"))
+                            .collect(Collectors.groupingBy(file -> file.split("/")[1], Collectors.counting())))
+                    .as("the whole checkpoints on %s", machine.name())
+                    .allSatisfy((_, count) -> assertThat(count).isLessThanOrEqualTo(3));
         long first = Windows.of(world.millis());
         for (Replica replica : cluster.catalog().placement().ofZone(busiest.id(), 1, "r0"))
             cluster.machine(replica.node()).kill();

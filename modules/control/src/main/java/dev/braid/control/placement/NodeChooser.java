@@ -96,7 +96,7 @@ final class NodeChooser {
     private final Map<String, String> starvingPairs;
     private final WeakPoints weakPoints;
     private final BusyInput busyInput;
-    private final boolean needsBothTwins;
+    private final boolean isGlobalSlice;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
@@ -111,7 +111,7 @@ final class NodeChooser {
         starvingPairs = layout.starvingPairs(slot);
         weakPoints = new WeakPoints(layout, slot);
         busyInput = layout.busyInputOf(slot);
-        needsBothTwins =
+        isGlobalSlice =
                 slot.stage().scope() == Stage.Scope.GLOBAL && slot.partition().slices() > 1;
     }
 
@@ -320,8 +320,9 @@ final class NodeChooser {
             worstAfterFailure = Math.max(worstAfterFailure, Math.max(a, b));
             sumHealthy += healthy;
         }
-        // Half of a global slice's large frame comes from each twin, so each pays for the longest path.
-        return (needsBothTwins
+        // A window waits for every global slice, and often for the worse twin of one. So each pays for the longest
+        // path.
+        return (isGlobalSlice
                         ? 2 * worstAfterFailure
                         : WORST_HEALTHY * worstHealthy + WORST_AFTER_FAILURE * worstAfterFailure)
                 + MEAN_HEALTHY * sumHealthy / slot.consoles().length
