@@ -29,6 +29,13 @@ The consoles' part was counted on 27 one-core machines, with 133 consoles a node
 The shipped page reads all its queries on one connection, and the lab didn't. That would not have helped: the node wrote for each query apart, even on one connection.
 Now what a connection's queries have to say in one pass of the loop leaves in one write, and takes along the statuses that the next tick would send. The lab reads that way with `consoles: {shared: true}`.
 
+| A node with 133 consoles, and a light trio | TCP segments a second, both ways | Its CPU, ms/s |
+| --- | --- | --- |
+| A connection for each query | 2,940 and 2,999 | 107 and 103 |
+| **One for each console** | **1,692 and 1,726** | 92 and 102 |
+
+Those are real processes with packets of 1,500 bytes, in turn, on a busy machine. It has no tunnel, so a packet is cheap there, and only the counts can be trusted. We did not run the old nodes with shared connections.
+
 Programs that open a connection for each query get the same events as before, at the same cost.
 
 ## Not built

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * NarrowTrial's flood, but Oceania's own replica is frozen, from second 60.35 for 6 s. It prints the delay of each window from then on.
- * Arguments: seeds. -Dtap=true adds the cable's bytes by the tenth of a second. Written for the commit that added it.
+ * Arguments: seeds. -Dtap=true adds the cable's bytes by the tenth of a second. Written for d4eb6a16.
  */
 public class SecondFreeze {
     static final String FLOOD = "ams eu 52 5, lon eu 52 0, fra eu 50 9, syd oc -34 151";
