@@ -55,3 +55,45 @@ and that console then got 410 for the first 35 of the held windows, though the o
 - Seeds 7 and 8 of `left-out-sites.py` were stopped to free the machine.
 - A `partial` window may begin its look-back at any second. Averages may be off by a part in 10^12, and variances by one in 10^9.
 - Not checked: deadlines, `late`, `stale` and `missing_sources`; shards, combiners and regional feeds; joins and `SESSION` among the drawn queries; power loss with unsynced writes; OTLP on the wire, and Avro.
+
+# The second check: upgrades, verified reads and bodies
+
+Another independent tester (a model) checked the work that came after that. It had four cores of a very busy machine, so again no run says anything about deadlines.
+
+## Upgrades
+
+`live-upgrade.py` follows the manual on 9 or 12 nodes, with 12 or more queries, probes, a table's writer and a console at three sites. A kill at a drawn time would seldom meet a handover,
+which takes under a second. So it reads the nodes' logs, and strikes just as one tells of a step. The later releases are those of `checks/upgrades/releases.py`, without `braid build`, so their standbys were cold.
+
+| Seed and words | Commit | Right windows | What it met |
+| --- | --- | --- | --- |
+| `1 switch nodes placer disk` | Just before f505c2b6 | 2,613 | A node was killed as it took over, and a disk was emptied afterwards. |
+| `2 rolling nodes standby command placer` | The same | All that were judged | A canary, all nodes and back again, with a kill at each step |
+| `3 4 switch site nodes` | f505c2b6 | 3,320 | A site was cut off throughout, and a node was killed as it handed over. |
+| `4 switch all changes` | f505c2b6 | 2,253 | All nodes were killed at the commit, and queries were replaced. |
+| `5 switch edge split` | f505c2b6 | 2,222 | A cut went through two trios at the commit. Results stood still until it healed. |
+| `6 switch away frozen` | f505c2b6 | 2,180 | A node was down, and the placer stood still for 20 s at the commit. |
+| `7 switch expired site standby` | a832dfbd | 4,587 | Tables whose input had expired, a site cut off, and two standbys killed |
+| `8 rolling switch site command` | a832dfbd | 6,373 | A site was cut off throughout, and the command was killed six times. |
+
+No window was wrong, missing or repeated, and no row or change was lost. Three runs exited with 1, by faults of the script:
+
+- In seeds 1 and 2, rows from before a probe's `open_from` were late, before the upgrade began. That also left tables' windows unjudged. The rig's probes now send no such rows.
+- In seed 7 the cut outlasted the retention, so consoles at that site rightly got 410. With `expired`, only one site now has consoles.
+
+While a site is cut off, going node by node doesn't end: the table trio's other members, and the replicas of a query that waits, may not stop. The command says so, as the manual promises.
+`upgrade-refusals.py`, as an ordinary user, found that a file `release` with no final newline was ignored. The command's last line could also be "Done: 9 of 9 nodes" on twelve. ed3fc468 fixes both.
+
+## The rest
+
+| Campaign | Commit | Result |
+| --- | --- | --- |
+| `left-out-sites.py`, seeds 21 to 23 | 4bb0014b, f505c2b6, 14359799 | 8,500 right windows through 49 faults. A table and a long window over sums must now have all rows of each site that counts, and a left-out site's up to some second. |
+| `misread-answers.py 1 150` | 4bb0014b | 430 answers, none wrong, through bits that flicker or rot, cut files, a full disk, dead engines and power loss. [A damaged part gets 400](../checks/regressions/history/damaged-part-blames-the-question.md). |
+| `compressed-bodies.py` | 4bb0014b | [Many empty gzip files end a node](../checks/regressions/isolation/empty-gzip-members-end-a-node.md), which db1bc2a9 fixes. |
+| `shares-and-parts.py`, seeds 1 and 2 | f505c2b6, a832dfbd | 125 queries equal PostgreSQL's in 1,875 windows. 65 were refused, 37 of them as a join, though most have none: an ordered `OVER` on raw rows needs a key with many values. |
+| `paths.py` | f505c2b6 | 66 windows equal a model, with the agent and two kills. |
+| `incidents.py` | 964663d7 | Three spells agree with a console's record, after a restart too. |
+| `witnesses.py 1 6` | 255be677 | The loss of a single one-off stopped the trio both times, though no sender echoed marks. No disk, or one, never did. |
+| `shared-connections.py` | 255be677 | 12,892 windows are right at 18 consoles. A quick one never waited a second for a status. |
+| `used-upgrade.py`, from 0.6 | 255be677 | It failed on three tables over sums, since it still wanted a suspended site's rows to be gone. It now demands that site's rows up to some window. All else held. |

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """shipped-senders.py [SEED [EPISODES]]: the agent, probe.py and the Java client on WebSockets, of this release and of RELEASE_0_6, send to one trio
 through one fault at a time, while the site is calm, has slow disks, is short of CPU, or is flooded. Needs root. FAULTS and MOODS narrow the draw.
-With TRIOS=2 the site has two trios, and each sender is given only one of them.
+With TRIOS=2 the site has two trios, and each sender is given only one of them. In a release that checks/upgrades/releases.py has installed,
+FAULTS=upgrade goes node by node, and in the last episode all at once.
 No row may be late, lost or doubled, and every window must equal the export. A late row is printed with its sender's own record."""
 from rig import *
 
@@ -11,6 +12,7 @@ FAULTS = os.environ.get("FAULTS", "kill wipe pause blink unplug http udp mute de
 MOODS = os.environ.get("MOODS", "calm disks cpu flood").split()
 OLD, HERE = os.environ["RELEASE_0_6"], os.path.dirname(os.path.abspath(__file__)) + "/senders"
 SQL = "CREATE STREAM bulk (ts TIMESTAMP NOT NULL, v BIGINT);\nCREATE STREAM m (ts TIMESTAMP NOT NULL, v BIGINT);\nCREATE QUERY q AS SELECT source, COUNT(*) AS n, SUM(v) AS total FROM m GROUP BY source ORDER BY source;\n"
+JARS = HOME + "/build" * os.path.exists(HOME + "/pom.xml") + "/lib/*"
 dice, senders, episodes, stalls, wrong = random.Random(SEED), {}, [], [], []
 
 
@@ -24,7 +26,7 @@ class Sender:
         words = {"python": [sys.executable, HERE + "/recorded-probe.py", home + "/examples/probe.py", self.name, "m", *map(c.url, nodes)],
                  "agent": [home + "/bin/braid", "agent", "--format", "jsonl", "--stream", "m", "--columns", "ts TIMESTAMP NOT NULL, v BIGINT", "--to", c.urls(nodes),
                            "--source", self.name, "--spool", "spool-" + self.name],
-                 "java": [os.environ["JAVA_HOME"] + "/bin/java", *TOOL.split(), "-cp", f"{WORK}:{home}/build/lib/*", "Writers", self.name, "8", c.urls(nodes)]}[kind]
+                 "java": [os.environ["JAVA_HOME"] + "/bin/java", *TOOL.split(), "-cp", f"{WORK}:{JARS}", "Writers", self.name, "8", c.urls(nodes)]}[kind]
         self.process = launch(["nice", "-n", "-15", *words], self.name + ".log", {"BRAID_JAVA_OPTS": TOOL}, stdin=subprocess.PIPE, bufsize=0)
         senders[self.name] = self
         spawn(self.feed, quiet_s)
@@ -65,6 +67,9 @@ def strike(c, fault, node, seconds, episode):
         c.kill(node); time.sleep(seconds)
         if fault == "wipe": c.wipe(node)
         return c.start(node)
+    if fault == "upgrade":
+        version = "9.1.0" if len(episodes) == EPISODES - 1 else c.braid("--version").stdout.split()[1] if len(episodes) % 2 else "9.0.1"
+        return need(c.command("upgrade", version, timeout=300).returncode == 0, "the upgrade failed")
     if fault in ("pause", "blink"):
         c.pause(node); time.sleep(seconds if fault == "pause" else seconds / 10)
         return c.resume(node)
@@ -160,7 +165,7 @@ def judge(lines, consoles, last):
 
 
 subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", "slow-sync.so", HERE + "/slow-sync.c"], check=True)
-subprocess.run([os.environ["JAVA_HOME"] + "/bin/javac", "-proc:none", "-nowarn", "-cp", HOME + "/build/lib/*", "-d", ".", HERE + "/Writers.java"], check=True)
+subprocess.run([os.environ["JAVA_HOME"] + "/bin/javac", "-proc:none", "-nowarn", "-cp", JARS, "-d", ".", HERE + "/Writers.java"], check=True)
 trios = [[f"a-{3 * trio + k}" for k in (1, 2, 3)] for trio in range(int(os.environ.get("TRIOS", 1)))]
 cluster = Cluster({"a": {"nodes": 3 * len(trios), "ingest": trios}}, SQL)
 cluster.by_group = True

@@ -43,6 +43,16 @@ def fault(*words):
     wrong.append(words[:2])
 
 
+def with_earlier_rows(rows, site):
+    """A table over sums keeps a left-out site's rows up to some window, and the late ones that had come by then."""
+    probe = next(p for p in probes if p.source == site)
+    timely = counted([probe])
+    late = [row for batch, status, reply in list(probe.sent) if status == 200 for row in batch["rows"] if row["ts"] // 1000 in reply["late_windows"]]
+    for until in timely:
+        kept = rows + [row for w in timely if w <= until for row in timely[w]]
+        yield from ([{"n": len(kept) + n, "s": sum(row["k"] for row in kept + late[:n])}] for n in range(len(late) + 1))
+
+
 def check(when, names):
     last = (this_window() + 3) // 10 * 10 + 9  # Late rows that were just sent have arrived by then.
     events = {}
@@ -56,6 +66,8 @@ def check(when, names):
         wanted = [{"n": len(rows), "s": sum(row["k"] for row in rows) or None}]
         if event and event.get("left_out_sites") and event.get("partial"):
             say(name, "admits that it lacks rows:", event["rows"], "of", wanted)
+        elif event and event.get("left_out_sites") and name in ("summed", "long_summed", "ranked") and event["rows"] in with_earlier_rows(rows, "tyo"):
+            say(name, "keeps the earlier rows of tyo")
         elif not event or event["rows"] != wanted:
             fault(when, name, event, "wanted", wanted)
     say(when, "checked", len(names), c.exited(), c.problems())

@@ -207,7 +207,7 @@ class Cluster(Faults):
 
     def export(self, node, first, last, stream="s", timeout=30):
         status, text = self.call(node, f"/v1/streams/{stream}/batches?from={first}&to={last}", timeout=timeout)
-        return status, [json.loads(line) for line in text.splitlines()] if status == 200 else text
+        return status, [json.loads(line) for line in text.split("\n") if line] if status == 200 else text
 
     def await_expiry(self, site, stream, last):
         """Waits until no member of the site's trio has the input up to a window."""

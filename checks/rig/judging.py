@@ -30,16 +30,17 @@ class Recorder:
         elif status != 409:
             say("refused:", status, receipt)
         self.open.discard(token)
+        return receipt
 
     def probe(self, r, site, source, rows_a_second, wild):
         """A sound source, which sends one batch at a time."""
         until, last = now(), False
-        self.send(site, {"source": source, "from": until - 1, "until": until, "rows": []})
+        awaited = self.send(site, {"source": source, "from": until - 1, "until": until, "rows": []})["open_from"]
         while not last:
             time.sleep(0.4)
             begin, until, last = until, now(), self.is_over
             rows = [{"ts": r.randrange(begin, until), **drawn_row(r, wild)} for _ in range((until - begin) * rows_a_second // 1000)]
-            self.send(site, {"source": source, "from": begin, "until": until, "rows": rows, "last": last}, r.randrange(3))
+            self.send(site, {"source": source, "from": begin, "until": until, "rows": [row for row in rows if row["ts"] >= awaited], "last": last}, r.randrange(3))
 
     def adopt(self, name, query):
         first = self.c.must("queries/" + name)["first_window"]

@@ -344,6 +344,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [deep-expression-crash](deep-expression-crash.md)
 - drawn-bad-functions ([script](../../checks/regressions/isolation/drawn-bad-functions.md))
 - [dropped-like-keeps-its-cores](dropped-like-keeps-its-cores.md) ([script](../../checks/regressions/isolation/dropped-like-keeps-its-cores.md))
+- empty-gzip-members-end-a-node ([script](../../checks/regressions/isolation/empty-gzip-members-end-a-node.md))
 - [exit-keeps-a-lock](exit-keeps-a-lock.md) ([script](../../checks/regressions/isolation/exit-keeps-a-lock.md))
 - [explain-kills-placers](explain-kills-placers.md)
 - [export-line-kills-node](export-line-kills-node.md)
@@ -531,6 +532,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - cut-off-node-answers-without-newest ([script](../../checks/regressions/history/cut-off-node-answers-without-newest.md))
 - [cut-off-node-denies-what-is-new](cut-off-node-denies-what-is-new.md) ([script](../../checks/regressions/tables/cut-off-node-denies-what-is-new.md))
 - damaged-parquet-is-believed ([script](../../checks/regressions/history/damaged-parquet-is-believed.md))
+- damaged-part-blames-the-question ([script](../../checks/regressions/history/damaged-part-blames-the-question.md))
 - dashboard-goes-blank-in-an-outage ([script](../../checks/regressions/history/dashboard-goes-blank-in-an-outage.md))
 - [decimal-parameter-rounds-the-column](decimal-parameter-rounds-the-column.md) ([script](../../checks/regressions/history/decimal-parameter-rounds-the-column.md))
 - [dot-calls-give-wrong-top-rows](dot-calls-give-wrong-top-rows.md) ([script](../../checks/regressions/history/dot-calls-give-wrong-top-rows.md))
