@@ -79,7 +79,7 @@ Of two more starts at 9e36b947, one formed after about 160 s, as 7e0386d6 did af
 
 ## What was not done
 
-Tables with [baselines](results-as-input.md#why-baselines-stay) still take a new version, with their forks and rewinds, so the source grew. [Rewinds went later](sums-in-outages.md). A new version is also taken by a forced suspension, whose overrun windows must be replaced,
+Tables with [baselines](results-as-input.md#why-baselines-stay) still take a new version, with their forks and rewinds, so the source grew. They were [simplified later](sums-in-outages.md). A new version is also taken by a forced suspension, whose overrun windows must be replaced,
 a query with a lost share, and one with under three sites, where it matters which replicas may read each other.
 
 A new site still stays shut beside a retired console site that is a query's only one. [No safe rule](suspension.md#a-new-site-beside-a-silent-one) was found, and epochs don't change that.

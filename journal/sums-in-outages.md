@@ -4,9 +4,9 @@
 
 A `LATEST` or a long window over a grouping is kept as [checkpoints](one-table.md). In 0.6 a left-out site's rows had to be out of such a table, and a sum can't be taken apart.
 So a suspension rebuilt the table from up to a day's input, or held the query up until an operator forced it, and `leave_out_after` didn't apply. With a site out half of the time, that query would mostly wait.
-The rule also took a rebuild, a list of absent sites, rewinds, three refusals and two fields of the event.
+The rule also took a rebuild, a list of absent sites, three refusals and two fields of the event.
 
-The aim was one kind of table, which holds what consoles saw, and 2,000 lines less. **That was missed.** The query no longer waits, and 520 lines are gone. Baselines and their forks stay.
+The aim was one kind of table, which holds what consoles saw, and 2,000 lines less. **That was missed.** The query no longer waits, and about 200 lines are gone. Baselines, forks and rewinds stay.
 
 ## What "what consoles saw" takes
 
@@ -31,21 +31,23 @@ One site sends for a while and is cut off, and its probe goes on for 10 s. These
 With no way back, rows that consoles saw are gone for good, by an amount that depends on when the last checkpoint fell. For routes, a withdrawal would be undone. Two readers could also differ for good.
 An honest mark for that would be on every window after the first outage.
 
-**I had taken the fork for the costly part.** It is about 60 lines. What was costly is the rule that a left-out site's rows are not in the table. So that is the promise that was given up, with the one that a region gets all its rows back however late it returns.
+**I had taken the fork for the costly part.** It is about 60 lines. What was costly is the rule that a left-out site's rows are not in the table. So that is the promise that was given up.
 
 ## The rule now
 
 A table keeps what its baseline has. The windows name each site whose rows they lack, in `left_out_sites`, as a reader of results does. If that site counts again, they are also `partial`.
 
 - **Each left-out site has its own reserve.** With one for all, a site that was out for a minute went back to the day on which another was retired, and lost its rows once that had expired.
-- **A reserve holds the logs** for up to five minutes past the retention time, since it is older than the outage. Without that, a site that was back after 40 s was too late for a retention of a minute.
+- **A reserve holds all logs until its site returns,** or until they run short of room. A forced suspension ends that after twice the retention time, so that a retired site doesn't fill them.
 - **A baseline's checkpoints are all of one window,** for a `LATEST` too. Applying a change again did no harm only while it came from the same sites.
 - **A reader that leaves a site out later takes the first one's baseline,** so that both stop counting the site at the same window.
-- An upgrade is refused in the two minutes in which a rewind of 0.6 is under way. It can't be turned into anything that gives the same frames.
+
+**I deleted rewinds, and had to bring them back.** With a reserve that lasted only for the retention time, a site that returned later left a gap that began before the cut, among rows that consoles had seen. The windows said so,
+but 0.6 had no such loss for a whole region, and for other sites only after `--force`. A reserve with no limit of time doesn't replace those 290 lines either: it needs room in every log, and a rewind only in the lost region's, which hardly grow.
 
 ## What it costs
 
-- A site that returns after the retention time leaves a gap, which begins before the cut. For a whole region, rewinds had prevented that. They were 290 lines, and held the region's logs without a limit of time.
+- Every log grows while a site is out. If one runs short of room, the gap is there for good. In 0.6 such a query would have waited for the site all that time.
 - Overlapping outages add up. If the first site returns while a second is out, the table goes back to before the first went, and does without the second from there.
 - A return replays the absence. After 10 minutes away that made no window late in the simulator, and after 40 minutes one, by 0.8 s. So the site now stays out for 5 ms more, and twice the dearest stage's time, for each second of it. That is an estimate, and was not tried on real processes.
 - Such a query still takes a new version at each change of sites. An epoch would need a baseline for each variant, which is a version in all but name.

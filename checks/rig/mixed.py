@@ -24,11 +24,11 @@ def probes(c, sites):
 
 
 def check(sources, consoles, regions=None):
-    """Returns what is wrong. A partial window, or a table over sums, may have some rows of a site that it names."""
+    """Returns what is wrong. A table over sums may keep rows of a site that it names. A partial one must still have the rows that it showed while it counted that site."""
     newest = now() // 1000 - 3
     rows, wrong, shown = counted(sources), [], {}
     for x in consoles:
-        windows, kind = list(x.windows), x.query.split(".")[0]
+        windows, kind, most = list(x.windows), x.query.split(".")[0], {}
         for before, w in zip([None] + windows, windows):
             n, where = w["window"], (x.query, x.node, w["window"])
             if before and before["window"] + 1 != n:
@@ -43,8 +43,12 @@ def check(sources, consoles, regions=None):
                 ks = [r["k"] for v in span for r in rows.get(v, ()) if r["o"] == p.source]
                 named, foreign = p.source in w.get("left_out_sites", ()), "." in x.query and regions[p.source] != x.query.split(".")[1]
                 want, has = (0, 0) if named or foreign else (len(ks), sum(ks)), got.get(p.source, (0, 0))
-                if has[0] > len(ks) if named and not foreign and (w.get("partial") or kind == "reg") else has != want:
+                if named and not foreign and (w.get("partial") or kind == "reg"):
+                    if has[0] > len(ks) or w.get("partial") and 0 < has[0] < most.get(p.source, 0):
+                        wrong.append((*where, p.source, "had", most.get(p.source), "has", has, "of", len(ks)))
+                elif has != want:
                     wrong.append((*where, p.source, "has", has, "for", want, {k: v for k, v in w.items() if k != "rows"}))
+                most[p.source] = max(most.get(p.source, 0), has[0])
     return wrong
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A region is cut off, and suspended for longer than input is kept. A table by region must get its older rows back, and say that it lacks the rest."""
+"""A region is cut off, and suspended for longer than input is kept. A table by region must get all its rows back."""
 from rig import *
 from rig.mixed import *
 
@@ -18,7 +18,7 @@ c.await_expiry("ams", "m", suspended)
 c.heal()
 time.sleep(20)
 say(c.must("sites/tyo/resume", ""))
-need(eventually(lambda: any(row["o"] == "tyo" for row in console.windows[-1]["rows"]), 90) and console.flows(), "tyo was not taken back")
+need(eventually(lambda: not console.windows[-1].get("left_out_sites"), 90) and console.flows(), "tyo was not taken back")
 time.sleep(8)
 say(console.windows[-1])
-conclude(report(sources, [console])[:1] or not console.windows[-1].get("partial") and "the windows are not partial")
+conclude(report(sources, [console])[:1] or console.windows[-1].get("partial"))

@@ -4,6 +4,7 @@ import dev.braid.cluster.NodeId;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param regional whether each region's checkpoints have just its own keys. Those of a region that is left out stay for its return.
  * @param lackingSites it lacks some of their rows, sorted
  * @param replayable whether its version would come to the same rows from the table's beginning
+ * @param rewinds the regions that start earlier than the rest
  * @param missed what its version's first baseline lacked. Later ones keep it, since a frame must never change.
  */
 public record Baseline(
@@ -27,7 +29,13 @@ public record Baseline(
         List<Checkpoint> checkpoints,
         List<String> lackingSites,
         boolean replayable,
+        List<Rewind> rewinds,
         @Nullable MissedArrivals missed) {
+    public Baseline {
+        // Release 0.5 stored none.
+        rewinds = Objects.requireNonNullElse(rewinds, List.of());
+    }
+
     /**
      * A partition's state before a window, and the nodes that keep it on disk.
      *
@@ -43,10 +51,20 @@ public record Baseline(
         }
     }
 
+    /** A region that was left out takes its changes from where its own checkpoints lie. Only its own trios need to have that input. */
+    public record Rewind(String region, long fromWindow, long inputFromWindow) {
+        public Rewind replayingMore(long windows, Table table) {
+            return new Rewind(
+                    region,
+                    Math.max(fromWindow - windows, table.firstSeenIn()),
+                    Math.max(inputFromWindow - windows, table.inputFromWindow()));
+        }
+    }
+
     /** The table while it was empty. */
     public static Baseline beginning(Table table, boolean regional) {
         return new Baseline(
-                table.firstSeenIn(), 0, table.inputFromWindow(), regional, List.of(), List.of(), true, null);
+                table.firstSeenIn(), 0, table.inputFromWindow(), regional, List.of(), List.of(), true, List.of(), null);
     }
 
     public boolean isBeginning() {
@@ -62,7 +80,50 @@ public record Baseline(
 
     public Baseline with(List<Checkpoint> changed) {
         return new Baseline(
-                fromWindow, rightFromWindow, inputFromWindow, regional, changed, lackingSites, replayable, missed);
+                fromWindow,
+                rightFromWindow,
+                inputFromWindow,
+                regional,
+                changed,
+                lackingSites,
+                replayable,
+                rewinds,
+                missed);
+    }
+
+    /** As a replica in this zone starts from it. */
+    public Baseline in(String zone) {
+        for (Rewind rewind : rewinds)
+            if (rewind.region().equals(zone))
+                return new Baseline(
+                        rewind.fromWindow(),
+                        rightFromWindow,
+                        rewind.inputFromWindow(),
+                        regional,
+                        checkpoints,
+                        lackingSites,
+                        replayable,
+                        List.of(),
+                        missed);
+        return this;
+    }
+
+    /** With a rewind that brings back all that it lacks of these sites. */
+    public Baseline rewinding(Rewind added, List<String> sites) {
+        long rightFrom = checkpointsFor(List.of(added.region())).stream()
+                .mapToLong(Checkpoint::window)
+                .reduce(rightFromWindow, Math::max);
+        return new Baseline(
+                fromWindow,
+                rightFrom,
+                inputFromWindow,
+                regional,
+                checkpoints,
+                lackingSites.stream().filter(site -> !sites.contains(site)).toList(),
+                false,
+                Stream.concat(rewinds.stream().filter(old -> !old.region().equals(added.region())), Stream.of(added))
+                        .toList(),
+                missed);
     }
 
     /** For a table that its input would fill with further rows of these sites. */
@@ -71,7 +132,8 @@ public record Baseline(
                 .distinct()
                 .sorted()
                 .toList();
-        return new Baseline(fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, all, false, missed);
+        return new Baseline(
+                fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, all, false, rewinds, missed);
     }
 
     /** How many of the sites that count it lacks rows of. */
@@ -90,7 +152,15 @@ public record Baseline(
 
     public Baseline replayable(boolean changed) {
         return new Baseline(
-                fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, lackingSites, changed, missed);
+                fromWindow,
+                rightFromWindow,
+                inputFromWindow,
+                regional,
+                checkpoints,
+                lackingSites,
+                changed,
+                rewinds,
+                missed);
     }
 
     /** The same checkpoints, with the changes of so many earlier windows applied again. */
@@ -103,6 +173,9 @@ public record Baseline(
                 checkpoints,
                 lackingSites,
                 false,
+                rewinds.stream()
+                        .map(rewind -> rewind.replayingMore(windows, table))
+                        .toList(),
                 missed);
     }
 
@@ -122,6 +195,7 @@ public record Baseline(
                 checkpoints,
                 lackingSites,
                 replayable && arrivals == null,
+                rewinds,
                 arrivals);
     }
 }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * A span of windows in which a trio's rows count. Outside all its spans, and after the first, it is suspended.
  *
  * @param sealedBefore the trio is known to have sealed the windows before this one, whatever its disks now say, or 0
- * @param heldFromWindow a query that waits for suspended sites alone needs its batches from this window on, or {@link Query#OPEN}
+ * @param heldFromWindow a query that waits for suspended sites alone, or a table that its region is to return to, needs its batches from this window on, or {@link Query#OPEN}
  * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
  * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
  * @param removed an operator has given up its site's rows, so questions do without them

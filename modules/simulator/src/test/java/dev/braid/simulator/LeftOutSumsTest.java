@@ -2,7 +2,6 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
@@ -18,8 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A table over sums keeps what it has when a site goes. A site that is back within the retention time brings all its rows. Otherwise the
- * windows say for good that they lack some.
+ * A table over sums keeps what it has when a site goes. The site brings all its rows when it returns.
  */
 class LeftOutSumsTest extends TableScenario {
     private static final NodeId ASKED = new NodeId("s0-1");
@@ -103,7 +101,7 @@ class LeftOutSumsTest extends TableScenario {
         start(DERIVED_TABLE);
         fillAndExpire();
         retain(300);
-        order("s1/suspend");
+        order("s1/suspend?force=true");
         long retired = Windows.of(world.millis());
         keysAfter(420);
         order("s2/suspend");
@@ -136,18 +134,25 @@ class LeftOutSumsTest extends TableScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {DERIVED_TABLE, REGIONAL_TABLE})
-    void afterTheRetentionTimeTheTableLacksWhatTheSiteSavedMeanwhileAndSaysSo(String table) {
-        start(table);
-        feed("s1");
-        long before = suspendS1(60);
-        expire();
-        order("s1/resume");
-        assertThat(keysAfter(60)).isBetween(before, keysFromAllInput() - 1);
-        assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(lastWindow().leftOutSites()).containsExactly("s1");
-        assertThat(lastWindow().partial()).isTrue();
-        assertThat(cluster.catalog().inputs()).noneMatch(TrioInput::isHeld);
+    @ValueSource(booleans = {false, true})
+    void aSiteThatReturnsLongAfterTheRetentionTimeLosesNoRow(boolean anotherWentFirst) {
+        start(DERIVED_TABLE);
+        fillAndExpire();
+        if (anotherWentFirst) order("s1/suspend");
+        keysAfter(70);
+        sendFrom("s2");
+        long saw = Windows.of(world.millis());
+        Runnable heal = cutOff("s2");
+        world.runFor(Duration.ofSeconds(12));
+        order("s2/suspend");
+        keysAfter(10);
+        sendFrom("s2");
+        if (anotherWentFirst) order("s1/resume");
+        keysAfter(400);
+        heal.run();
+        order("s2/resume");
+        assertWhole();
+        await(() -> oldestKept() > saw);
     }
 
     /** The site sends just before and after. Returns the number of keys from long before. */

@@ -414,8 +414,8 @@ class TableCustodyTest extends TableScenario {
         Requests.ok(cluster, asked, "POST sites/s1/resume", "");
         assertThat(keysAfter(30)).isEqualTo(keys);
         var window = deliveries.of("q").lastEntry().getValue();
-        assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(window.leftOutSites()).containsExactly("s1");
+        assertThat(window.leftOutSites()).isEmpty();
+        assertThat(window.partial()).isFalse();
     }
 
     @Test

@@ -76,7 +76,7 @@ class TableTest extends TableScenario {
     void aCheckpointedTableNamesTheSiteWhoseRowsExpiredWhileItWasSuspended() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
-        suspend();
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         keysAfter(10);
         expire();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);

@@ -75,14 +75,11 @@ record StoredCatalog(long clusterId, long version, Map<String, byte[]> sections)
                 String id = name.substring("query/".length());
                 all.putIfAbsent("plan-of/" + id, Smile.write(id));
             }
-        var baselines = new StoredBaselines();
         all.replaceAll((name, bytes) ->
-                name.startsWith("query/") || name.equals("handovers") ? baselines.convert(bytes) : bytes);
+                name.startsWith("query/") || name.equals("handovers") ? StoredBaselines.convert(bytes) : bytes);
         all.putIfAbsent("kept-from", Smile.write(0L));
         all.putIfAbsent("arrivals-from", Smile.write(0L));
-        ClusterState state = StateSections.join(version, new StoredCatalog(clusterId, version, all), null);
-        baselines.checkNoneRewinds(state.catalog());
-        return state;
+        return StateSections.join(version, new StoredCatalog(clusterId, version, all), null);
     }
 
     @Override

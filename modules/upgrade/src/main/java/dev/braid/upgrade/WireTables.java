@@ -121,6 +121,7 @@ record WireTables(
                 checkpoints,
                 origin.lackingSites(),
                 false,
+                List.of(),
                 null);
     }
 

@@ -1,7 +1,6 @@
 package dev.braid.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A catalog of 0.6, with one version's table as a suspension or a late resume would have left it. */
+/** A catalog of 0.6, with one version's table as a suspension would have left it. */
 class StoredBaselinesTest {
     private StoredCatalog stored;
     private Query version;
@@ -34,25 +33,6 @@ class StoredBaselinesTest {
     void theOneReserveIsTheFirstOfMany() {
         TableUse use = converted(old -> old.set("reserve", old.get("baseline").deepCopy()));
         assertThat(use.reserves()).containsExactly(use.baseline());
-    }
-
-    @Test
-    void aReserveThatNeedsARewindIsGivenUp() {
-        TableUse use = converted(
-                old -> old.set("reserve", rewinding(old.get("baseline").deepCopy())));
-        assertThat(use.reserves()).isEmpty();
-    }
-
-    @Test
-    void aRewindThatIsUnderWayMustEndFirst() {
-        assertThatThrownBy(() -> converted(old -> rewinding(old.get("baseline"))))
-                .isInstanceOf(Obstacle.class)
-                .hasMessageContaining(version.name());
-    }
-
-    private static JsonNode rewinding(JsonNode baseline) {
-        ((ObjectNode) baseline).withArrayProperty("rewinds").addObject().put("region", "europe");
-        return baseline;
     }
 
     private TableUse converted(Consumer<ObjectNode> change) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placer the member that places replicas and serves operators
  * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
- * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut
+ * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and that tables keep no input for their return past the retention time
  * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's, or for want of room
  * @param arrivalsFromWindow nothing says when the late rows of earlier windows came, so no query can wait for them. {@link Query#OPEN} stands for the present.

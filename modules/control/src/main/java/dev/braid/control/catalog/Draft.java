@@ -288,6 +288,13 @@ public final class Draft {
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
     }
 
+    /** Keeps one trio's input from a window on. */
+    public void holdInput(String trio, long fromWindow) {
+        if (fromWindow < safeBeforeWindow)
+            inputs.replaceAll(feed ->
+                    feed.trio().equals(trio) ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow)) : feed);
+    }
+
     public void begin(Move move) {
         moves.add(move);
         for (ReplicaId joiner : move.joiners()) replicas.add(joiner.serving(false));

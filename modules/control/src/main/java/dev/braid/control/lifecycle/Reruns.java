@@ -1,7 +1,9 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -11,6 +13,7 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.table.Baselines;
+import dev.braid.control.table.Rewinds;
 import dev.braid.replica.MissingJars;
 import java.util.List;
 import org.slf4j.Logger;
@@ -76,6 +79,9 @@ public final class Reruns {
         if (StopReasons.isStateLost(stopped.stoppedBecause()) || StopReasons.isShareLost(stopped.stoppedBecause()))
             return false;
         if (!stopped.trios().stream().allMatch(this::canBeRead)) return false;
+        for (TableUse use : stopped.tables())
+            if (use.baseline() instanceof Baseline baseline
+                    && !new Rewinds(view, state).canBeFollowed(stopped.plan(), use, baseline)) return false;
         // A copy would read a stream that some site has gained since.
         if (QuerySites.missesAStream(state, stopped, stopped.trios())) return false;
         long kept = Math.max(

@@ -19,6 +19,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.Baselines;
+import dev.braid.control.table.Rewinds;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -34,9 +35,6 @@ import java.util.function.Predicate;
 /** Says how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
-
-    /** A reserve lies a minute or two before its site went, and must last for the retention time from then. */
-    private static final long RESERVE_AGE_WINDOWS = 300;
 
     private static final long LEAST_FREE_BYTES = 1L << 30;
 
@@ -98,6 +96,7 @@ final class Maintenance {
             }
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
+        holdForRewinds(state, draft);
     }
 
     private static boolean beginsATable(ClusterState state, Handover handover) {
@@ -106,6 +105,27 @@ final class Maintenance {
                 && version.tables().stream()
                         .anyMatch(use -> stored.tables().stream()
                                 .noneMatch(old -> old.table().equals(use.table())));
+    }
+
+    /** A region that is away, like a query that nobody mends, holds its logs only while they have room. */
+    private void holdForRewinds(ClusterState state, Draft draft) {
+        for (Query version : draft.queries) {
+            boolean isNew = state.findQuery(version.id()) == null;
+            if (!version.hasUnboundedHistory() || !(isNew || state.catalog().keepsTables(version))) continue;
+            for (Rewinds.Need need : Rewinds.underWay(version, draft.topology, draft.inputs))
+                if (version.stoppedBecause() == null || canKeep(state, need))
+                    draft.holdInput(need.trio(), need.fromWindow());
+        }
+        for (Query version : state.catalog().queries())
+            if (version.hasUnboundedHistory() && state.catalog().keepsTables(version))
+                for (Rewinds.Need need : new Rewinds(view, state).toCome(version))
+                    if (canKeep(state, need)) draft.holdInput(need.trio(), need.fromWindow());
+    }
+
+    private boolean canKeep(ClusterState state, Rewinds.Need need) {
+        Trio trio = state.topology().trio(need.trio());
+        return need.fromWindow() >= Math.max(fitsFrom(trio), state.catalog().safeBeforeWindow(List.of(need.trio())))
+                && !isFillingUp(trio);
     }
 
     /** The oldest window for which every member's log has room. */
@@ -160,15 +180,14 @@ final class Maintenance {
         for (Query query : running) safe = Math.min(safe, Baselines.inputNeeded(query));
         if (state.topology().trios().stream().anyMatch(this::isFillingUp)) return safe;
 
-        for (Query query : running) {
-            long oldest = view.present(query.plan()) - keepWindows - Math.min(keepWindows, RESERVE_AGE_WINDOWS);
+        for (Query query : running)
             for (TableUse use : query.isOpen() ? query.tables() : List.<TableUse>of())
-                for (Baseline reserve : use.reserves())
-                    if (reserve.fromWindow() >= oldest
+                for (String site : query.leftOutSites())
+                    if (use.reserveOf(site, query.leftOutSites()).orElse(null) instanceof Baseline reserve
                             && reserve.inputFromWindow()
-                                    >= Math.max(fitsFrom, state.catalog().inputKeptFrom(query.plan())))
+                                    >= Math.max(fitsFrom, state.catalog().inputKeptFrom(query.plan()))
+                            && awaitsReturn(state, query, use, site, reserve, keepWindows))
                         safe = Math.min(safe, reserve.inputFromWindow());
-        }
 
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
@@ -178,6 +197,19 @@ final class Maintenance {
                     safe = Math.min(safe, needed);
             }
         return safe;
+    }
+
+    /**
+     * Whether a reserve holds every log for a left-out site. It does for as long as they have room, since the table would lose rows that
+     * consoles saw. After a forced suspension, or if the table had no checkpoint yet, it does for twice the retention time.
+     */
+    private boolean awaitsReturn(
+            ClusterState state, Query query, TableUse use, String site, Baseline reserve, long keepWindows) {
+        if (reserve.lackingSites().contains(site)) return false;
+        boolean isRecent = reserve.inputFromWindow() >= view.present(query.plan()) - 2 * keepWindows;
+        if (reserve.isBeginning()) return isRecent;
+        return (isRecent || !state.forcedSites().contains(site))
+                && !new Rewinds(view, state).wouldBringBack(query, use, site);
     }
 
     /** It takes batches for as long as two members have room. */

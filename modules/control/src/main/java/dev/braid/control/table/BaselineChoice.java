@@ -43,6 +43,7 @@ final class BaselineChoice {
 
     private final ClusterState state;
     private final CheckpointHolders holders;
+    private final Rewinds rewinds;
     private final @Nullable Query follows;
     private final QueryPlan plan;
     private final List<String> trios;
@@ -70,6 +71,7 @@ final class BaselineChoice {
         this.plan = plan;
         this.trios = trios;
         holders = new CheckpointHolders(view, state);
+        rewinds = new Rewinds(view, state);
 
         Topology topology = state.topology();
         regions = Zones.regions(topology, trios);
@@ -157,6 +159,8 @@ final class BaselineChoice {
             if (use.baseline() == null) continue;
             inputFrom =
                     Math.min(inputFrom, Math.max(needed, baselineOf(use, chosen).inputFromWindow()));
+            for (Baseline.Rewind rewind : baselineOf(use, chosen).rewinds())
+                inputFrom = Math.min(inputFrom, rewind.inputFromWindow());
             // With the same input as the owner's, it can do without the checkpoints for as long as the owner could.
             if (chosen.get(use) instanceof Offer(Baseline baseline, Query owner)
                     && baseline.replayable()
@@ -208,10 +212,16 @@ final class BaselineChoice {
                         .thenComparing(offer -> !hasSameLatests(use, offer))
                         .thenComparing(offer -> !waitsAlike(offer))
                         .thenComparing(offer -> !hasLeftOutAlike(use, offer))
+                        .thenComparingInt(offer -> offer.baseline().rewinds().size())
                         .thenComparingLong(offer -> -offer.baseline().fromWindow()))
                 .orElse(null);
         if (best == null || !isKept(Objects.requireNonNull(use.baseline()))) return best;
-        return isExact(best.baseline()) && hasSameLatests(use, best) && waitsAlike(best) ? best : null;
+        return isExact(best.baseline())
+                        && hasSameLatests(use, best)
+                        && waitsAlike(best)
+                        && best.baseline().rewinds().isEmpty()
+                ? best
+                : null;
     }
 
     /** Readers that do without the same sites must stop counting them at the same window, so the later one follows the first. */
@@ -252,7 +262,11 @@ final class BaselineChoice {
         if (sooner <= 0 || !new LatePaths(plan).carries(use.stage(), use.operator())) return new Offer(plain, owner);
         Baseline replayed = plain.replayingMore(sooner, use.table());
         var missed = new MissedArrivals(firstInput, lackedFrom, gotFrom);
-        return new Offer(canBeRead(replayed) || wouldSpill(missed, use) ? replayed : baseline.missing(missed), owner);
+        return new Offer(
+                canBeRead(replayed) || !baseline.rewinds().isEmpty() || wouldSpill(missed, use)
+                        ? replayed
+                        : baseline.missing(missed),
+                owner);
     }
 
     /** Whether the same frames would bring another of its tables rows that arrived before that one began. */
@@ -273,6 +287,8 @@ final class BaselineChoice {
                 .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
                 .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
                 .filter(offer -> offer.baseline().regional() || !regional)
+                .filter(offer -> rewinds.canBeFollowed(plan, use, offer.baseline()))
+                .map(offer -> new Offer(rewinds.complete(offer.baseline(), plan, use, trios), offer.owner()))
                 .filter(offer ->
                         offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
     }
@@ -329,6 +345,7 @@ final class BaselineChoice {
                         .toList(),
                 source.lackingSites(),
                 source.replayable() && sameRows,
+                source.rewinds(),
                 source.missed());
     }
 
@@ -344,6 +361,8 @@ final class BaselineChoice {
                     .toList();
             parked.addAll(more);
             more.forEach(checkpoint -> covered.add(checkpoint.zone()));
+            // A rewind fits only the checkpoints that it was made for.
+            source.rewinds().forEach(rewind -> covered.add(rewind.region()));
         }
         return List.copyOf(parked);
     }

@@ -166,6 +166,7 @@ public final class Baselines {
                         .sorted()
                         .toList(),
                 last.replayable(),
+                List.of(),
                 last.missed());
     }
 

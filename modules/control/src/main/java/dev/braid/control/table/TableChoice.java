@@ -51,9 +51,12 @@ public final class TableChoice {
             implements Outcome {
         /** Adds a version that has this plan and input. */
         public void add(Draft draft, Query version) {
-            draft.queries.add(version.withTables(
-                    tables.stream().map(use -> use.withSharesOf(draft.inputs)).toList()));
+            Query added = version.withTables(
+                    tables.stream().map(use -> use.withSharesOf(draft.inputs)).toList());
+            draft.queries.add(added);
             draft.keepInput(plan, replayFromWindow);
+            for (Rewinds.Need need : Rewinds.underWay(added, draft.topology, draft.inputs))
+                draft.holdInput(need.trio(), need.fromWindow());
         }
     }
 

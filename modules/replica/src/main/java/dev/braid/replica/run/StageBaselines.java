@@ -88,7 +88,8 @@ final class StageBaselines {
     private Map<Integer, Baseline> named() {
         var named = new TreeMap<Integer, Baseline>();
         for (TableUse use : assignment.tableUses())
-            if (use.baseline() instanceof Baseline baseline) named.put(use.operator(), baseline);
+            if (use.baseline() instanceof Baseline baseline)
+                named.put(use.operator(), baseline.in(assignment.partition.zone()));
         return named;
     }
 

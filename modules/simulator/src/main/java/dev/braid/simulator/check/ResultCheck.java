@@ -201,6 +201,8 @@ public final class ResultCheck {
                 sites.addAll(leftOutByWriters(its));
             }
         }
+        for (Baseline.Rewind rewind : baseline.rewinds())
+            sites.removeIf(site -> catalog.topology().site(site).region().equals(rewind.region()));
         return sites;
     }
 
@@ -219,7 +221,7 @@ public final class ResultCheck {
                     && !baseline.checkpoints().isEmpty()
                     && (!baseline.regional()
                             || Zones.regions(catalog.topology(), query.trios()).contains(region))
-                    && window < baseline.fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
+                    && window < baseline.in(region).fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
                 List<Baseline.Checkpoint> own = baseline.checkpointsFor(List.of(region));
                 Baseline.Checkpoint written = (own.isEmpty() ? baseline.checkpoints() : own).getFirst();
                 // Those of a region that was left out are older than the rest.
