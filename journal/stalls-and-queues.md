@@ -42,6 +42,9 @@ The machines know what their packets can't show. So an acknowledgement says whet
 A cable that is capped at 1.3 times its traffic drops packets at once, so between busy machines it is paced as before: small frames took at most 148 ms. The price is a wider cable with a deep queue, which busy machines never pace.
 A socket that overflows still passes for a narrow cable. That happened on 6 of the 390 nodes, which each took 7,000 to 11,000 datagrams a second.
 
+The next run on 390 machines had both rules, among other changes. After its first minute 260 ways were taken for narrow, where there had been 2,471, and 508 backlogs had taken over 500 ms.
+After two minutes it was 891 ways and 2,829 backlogs. **So the pacer's part has shrunk, and has not ended.** We did not trace the rest, and suspect overflowing sockets.
+
 Small frames can never show that a link has room again, so one word from a neighbour stopped their guesses for five minutes. Small guesses now go unless the link is jammed at present. We did not time that.
 
 ### What the new timing uncovered
