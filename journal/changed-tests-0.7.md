@@ -133,3 +133,41 @@ Another reader (a model) judged these, also by reading.
 | --- | --- |
 | `OverloadTest.aSliceThatIsPausedOnBoth…` waits for a move to end before it kills the slice's two replicas. | About the fault, yes. It now lets a third replica pass for 30 s before. The test also failed in 2 of 8 other seeds at 856d7dc1, where a move for a gain took the paused replica to a tiny heap. That is not mended. |
 | `RestoreTest.queriesPastTheLimit…` follows the limit of 500. | Yes, and it now pins the limit. |
+
+## The last changes
+
+A second reader (a model) read the changes from 504fb71c to 9106f4a2. It too built and ran nothing. One check was eased.
+
+| What changed | As strict? |
+| --- | --- |
+| `rig/mixed.py` reads `left_out_sites` in place of two fields that are gone. | **No.** A partial table that has lost all of a returned site's rows now passes, and failed before. A named site in `reg` has only an upper bound, even when its whole region is out. The two scripts on regions still want all rows back. |
+| `changes.py`, `ledger.py`, `panes.py` and `left-out-sites.py` skip a table over sums while a site is named. | By [the changed promise](sums-in-outages.md). But all except `panes.py` skip the other sites' rows too, `ledger.py` its comparison of consoles, and `changes.py` a partial window's missing sources. The new `kept_sums` and the simulator judge such windows' rows. |
+| `used-upgrade.py` accepts a left-out site's earlier rows. | By that promise. They must be exactly its rows up to some window. It now excuses any partial window that names a site. |
+| `cuts.py` takes a partial window for recovered, and two regression scripts ask the query's page whether a site counts. | Yes. The event no longer tells a site that is out from one whose rows are lacking. |
+| Tests of suspensions that were refused without force were deleted or rewritten, in `TableTest`, `TableCustodyTest`, `SiteRepairTest` and `NewSiteInSuspendedRegionTest`. | By that promise. They now want exact numbers of keys. `aResumeEndsTheForce…` moved to `SiteRemovalTest`, where it looks only at the catalog. |
+| `LateResumeTest`, `LostShareTest`, `SinkTest` and `cut-off-region-loses-rows` read other fields. | Yes. No test yet fills another region's log during an unforced outage. |
+| `TableCustodyTest.aTableThatIsPausedAndCanBeSplit…` wants both replicas to have failed, and then to have moved. | Yes. It no longer sees the query marked as paused, but it now checks the move that it is named for. |
+| `OverloadTest`, the other tests of the simulator, and those that moved to `api` have new names of classes. | Yes. No limit or seed changed. |
+| `DeadlinesTest` has two tests fewer that are expected to fail, and the table meets all 27 choices. So has `ClosingAcrossRestartsTest` one. | Stricter |
+| `PlacementTest` keeps every replica off console members under a declared peak, and tries a full heap. | Stricter |
+| `MisreadTest` replaces `ReadCheckTest`, and `KeepingTest.aReaderNoticesAMisreadValueByItself` was deleted. | Stricter. The flips and cuts are the same, but last only for the read, and spools and spills are new. The deleted test was of pages' checksums, which are gone. So other programs that read these files no longer notice a flipped bit. |
+| The sealing model lost `misleads`, and drops a predecessor's last words. | Yes. The first checked the fingerprint, which is gone. `CloseModel` shows what the second assumes. |
+| `MarkEchoesTest`, `LostSealsTest`, `MarkCollector`, `snapshots.py` and a planted bug follow the new stub. | Stricter. Every stub is now looked up. |
+| `FencingTest.liftingAFenceAlone…` cuts the witness off. | Yes. It shows a loss, which that node would report. |
+| `ResultCheck` takes lacking sites from the catalog, and has `unnamed-gap`. A restore may bring back a dropped reader. | Stricter, and the second mends a false alarm. |
+| The lab fails a site that is left out under a promise of its own, and reads routes only for a limit on them. | Yes. The same runs fail, though nodes have a little less to do in some. |
+| `come-and-go.yaml` may take 300 s to form, and not 180. | It is a longer limit, before the load and the faults. |
+| `merge.yaml` is off the list of known failures. | After a fix, and [one run](busy-console-members.md#the-merge-that-didnt-come). |
+| The rig's `Recorder` sends no rows from before its source is awaited. | Yes. Nothing promises that those are on time. |
+
+| Case in the guarantees | Do its two histories hold? |
+| --- | --- |
+| Snapshots with no witness | [The journal's](high-water-marks.md#what-is-left) do. The row also counted other nodes that have only restarted, and **that doesn't hold**: a console node has the later windows on its disk, and nobody asks it. The table trio, and a cluster of three, have no witness among the nodes. |
+| A site returns to a table over sums after the logs have let its absence go | **There are none.** It is a trade-off, and in one case a loss that 0.6 didn't have. If the table is older than its input, and the site is not a whole region of a table by `region`, 0.6 waited unless it was forced. Now the query goes on, and one trio that runs short of room ends the hold at all. |
+
+Three parts of the product were read too.
+
+- **`braid upgrade`.** A version has no slash, and is checked again where it becomes a path. So a request can start only the installed release or a staged one. Unpacked by root, a release kept its builder's user id, and the manual now prevents that.
+  One suspicion takes two faults. A successor may do without a peer even if it finds its log damaged, and the models give it only a whole disk.
+- **Verified reads.** DuckDB's library for both processors imports no `readv`, `pread64` or `sendfile`. It imports `mmap` and `fread`, which nothing intercepts, but `MisreadTest` shows that pieces and spills don't come that way. Questions don't spill.
+- **Backed closes, stubs and witnesses.** Nothing wrong was found.
