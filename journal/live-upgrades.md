@@ -88,7 +88,10 @@ The rehearsal costs about 1.5 CPU-seconds, 100 MiB and 15 s, so only a switch ge
 
 The last run failed the lab's check all the same. Over two minutes after the switch the lab stalled for a second as a probe died, so another site waited for `outage_grace`, and `leave_out_after` left it out. The scenario allows that only for the site that is cut.
 
-`LiveUpgradeTest` runs whole nodes in the simulator, with kills, pauses and a cut at drawn steps; 40 seeds passed. `checks/upgrades/planted` has bugs for it to find.
+`LiveUpgradeTest` runs whole nodes in the simulator, with kills, pauses and a cut at drawn steps; 40 seeds passed. `checks/upgrades/planted` has four bugs, and it finds each.
+`as-a-service.py` runs the unit's command with no privileges, though not under systemd itself. An independent tester (a model) killed nodes, standbys, the placer and the command at their logged steps, on 9 to 12 nodes, and found nothing lost or wrong.
+
+**180 processes were not measured:** that run takes longer than the quiet machine allows. With 5.6 nodes on each core, 0.84 CPU-seconds a node come to nearly 5 s before any backlog, so I expect more than five late windows there.
 
 ## What is left
 
