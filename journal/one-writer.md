@@ -35,6 +35,14 @@ A request that an earlier term has saved is found in the log. I first answered s
 
 Any member that is urged now deposes the writer, even one that has only stalled. A large load could then begin again for ever, so large and old requests get their windows in advance, up to 8 s. That is also how long changes wait if the writer dies during one.
 
+### Callers behind a cut took turns to depose the writer
+
+The test passed by its seed's luck. When other traffic shifted the timing it failed, and so did four of eight seeds, with up to 17 slow changes and 3.6 s. We had blamed the writer's death, which costs 3 to 9.
+A log of the terms showed the rest. A node behind a fresh cut heard one member before it heard the writer, and urged that one. Then it did the same with the next. Each new term cost every tenant a window or two.
+
+Now a writer that is in demand sends the other members a beat, and a member that has heard one in the last 250 ms ignores an urging, unless the caller has waited 2 s. The beats of a dead writer end sooner than a caller notices, so that failover is no slower.
+Twelve seeds give 3 to 9 slow changes, and at most 2.6 s. Asking the writer when urged would have needed no beats, but adds a round trip and a silence to every real failover.
+
 ## Versions
 
 A version is a number from the writer's own counter, which runs through all tables and terms. So a client needs one call, and need not know which tables its script changes.

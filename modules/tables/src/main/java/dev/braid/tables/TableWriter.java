@@ -49,6 +49,9 @@ final class TableWriter {
     /** A term lasts so long after its last call, and a member that has yet to begin one tries for so long. */
     private static final long IDLE_NANOS = Seconds.nanos(15), TRYING_NANOS = Seconds.nanos(1);
 
+    /** A writer that is in demand tells the other members so. One that has heard it lately deposes it only for a caller who insists. */
+    private static final long BEAT_NANOS = Seconds.nanos(0.05), HEARD_NANOS = Seconds.nanos(0.25);
+
     private record Taken(NodeId from, long catalogVersion, KeyedTable table, ChangeRequest request) {}
 
     private final TableAccess.Parts node;
@@ -67,11 +70,13 @@ final class TableWriter {
 
     private @Nullable WriterTerm term;
     private long wantedUntilNanos;
+    private long beatNanos, rivalHeardNanos;
 
     private TableWriter(TableAccess.Parts node, TenantReads tenantReads, TrioChecks checks) {
         this.node = node;
         this.tenantReads = tenantReads;
         this.checks = checks;
+        beatNanos = rivalHeardNanos = node.loop().nanos() - HEARD_NANOS;
         room = node.loop().heap().room(HeapUse.TABLE_CHANGES);
     }
 
@@ -79,14 +84,20 @@ final class TableWriter {
         var writer = new TableWriter(node, tenantReads, checks);
         node.channel().on(MessageKind.WRITER_CALL, writer::answerCall);
         node.channel().on(MessageKind.CHANGE_REQUEST, writer::take);
+        node.channel()
+                .on(
+                        MessageKind.WRITER_BEAT,
+                        _ -> writer.rivalHeardNanos = node.loop().nanos());
     }
 
     /** A member that can't be the writer stays silent, so that the next is chosen. */
     private void answerCall(ControlChannel.Message message) {
         WireReader in = message.body();
         long id = in.i64(), sentNanos = in.i64();
-        boolean isChosen = in.bool();
+        boolean isUrged = in.bool(), insists = in.bool();
+        boolean isChosen = isUrged && (insists || node.loop().nanos() - rivalHeardNanos >= HEARD_NANOS);
         NodeId from = message.from();
+        if (term != null && term.isCurrent() && term.isGettingOn()) beat();
         if (outcomes.get(id) instanceof ChangeOutcome outcome) sendDone(from, id, outcome);
         else if (term != null && !term.isCurrent() && !term.isGettingOn()) return;
         else if (taken.containsKey(id)) send(from, begin(id, Answer.WORKING));
@@ -105,13 +116,22 @@ final class TableWriter {
         return node.ingest().trios().stream().anyMatch(trio -> trio.trio().equals(Topology.TABLES) && trio.ready());
     }
 
+    private void beat() {
+        if (node.loop().nanos() - beatNanos < BEAT_NANOS) return;
+        beatNanos = node.loop().nanos();
+        for (NodeId member : members())
+            if (!member.equals(node.channel().self())) node.channel().send(member, MessageKind.WRITER_BEAT);
+    }
+
     private boolean isFirstMember() {
+        return members().getFirst().equals(node.channel().self());
+    }
+
+    private List<NodeId> members() {
         return Objects.requireNonNull(node.catalog().get())
                 .topology()
                 .trio(Topology.TABLES)
-                .members()
-                .getFirst()
-                .equals(node.channel().self());
+                .members();
     }
 
     private boolean isWanted() {

@@ -30,6 +30,9 @@ final class WriterCalls {
     /** Besides a round trip, the silence after which a member is taken for failed. */
     private static final long SILENCE_NANOS = Seconds.nanos(0.2);
 
+    /** By then a detour to a writer that the other members hear would have been found. */
+    private static final long DETOUR_NANOS = Seconds.nanos(2);
+
     /** An older answer says too little about when a request arrived. */
     private static final long FRESH_NANOS = Seconds.nanos(2);
 
@@ -196,7 +199,8 @@ final class WriterCalls {
                                         .start(MessageKind.WRITER_CALL)
                                         .i64(id)
                                         .i64(now)
-                                        .bool(member.equals(chosen)));
+                                        .bool(member.equals(chosen))
+                                        .bool(now - startNanos >= DETOUR_NANOS));
         }
 
         /** Null while any may be the writer. */

@@ -41,5 +41,6 @@ public enum MessageKind {
     CALLER_STATE,
     PREPARE_RELEASE,
     DISMISS_RELEASE,
-    HAND_OVER
+    HAND_OVER,
+    WRITER_BEAT
 }
