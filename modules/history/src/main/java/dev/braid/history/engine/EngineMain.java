@@ -184,6 +184,8 @@ public final class EngineMain {
             return new Unanswered(
                     Cause.TOO_COSTLY,
                     "it needs over " + (memoryBytes >> 20) + " MiB of memory; ask about less at a time");
+        if (message.contains("Data Corruption Error"))
+            return new Unanswered(Cause.UNAVAILABLE, "a scratch file of this question was damaged; ask again");
         if (message.contains("Division by zero")) message = "division by zero; divide by nullif(…, 0) to get null";
         message = TRACES.matcher(message).replaceAll("");
         return new Unanswered(Cause.BAD_SQL, message.substring(0, Math.min(message.length(), 2000)));
