@@ -6,7 +6,7 @@ A `LATEST` or a long window over a grouping is kept as [checkpoints](one-table.m
 So a suspension rebuilt the table from up to a day's input, or held the query up until an operator forced it, and `leave_out_after` didn't apply. With a site out half of the time, that query would mostly wait.
 The rule also took a rebuild, a list of absent sites, three refusals and two fields of the event.
 
-The aim was one kind of table, which holds what consoles saw, and 2,000 lines less. **That was missed.** The query no longer waits, and about 200 lines are gone. Baselines, forks and rewinds stay.
+The aim was one kind of table, which holds what consoles saw, and 2,000 lines less. **That was missed.** The query no longer waits, and about 180 lines are gone. Baselines, forks and rewinds stay.
 
 ## What "what consoles saw" takes
 
@@ -47,7 +47,7 @@ but 0.6 had no such loss for a whole region, and for other sites only after `--f
 
 ## What it costs
 
-- Every log grows while a site is out. If one runs short of room, the gap is there for good. In 0.6 such a query would have waited for the site all that time.
+- Every log grows while a site is out. If one runs short of room, the gap is there for good: a replay needs every site that feeds the table. The hold is the cluster's one safe window, so a full trio that doesn't feed it ends the hold too. In 0.6 such a query would have waited for the site all that time.
 - Overlapping outages add up. If the first site returns while a second is out, the table goes back to before the first went, and does without the second from there.
 - A return replays the absence. After 10 minutes away that made no window late in the simulator, and after 40 minutes one, by 0.8 s. So the site now stays out for 5 ms more, and twice the dearest stage's time, for each second of it. That is an estimate, and was not tried on real processes.
 - Such a query still takes a new version at each change of sites. An epoch would need a baseline for each variant, which is a version in all but name.

@@ -24,7 +24,8 @@ def probes(c, sites):
 
 
 def check(sources, consoles, regions=None):
-    """Returns what is wrong. A table over sums may keep rows of a site that it names. A partial one must still have the rows that it showed while it counted that site."""
+    """Returns what is wrong. A table over sums may keep rows of a site that it names; one by region only if it counts another of that region.
+    A partial table counts one of the sites that it names, and must still have the rows that it showed of that site."""
     newest = now() // 1000 - 3
     rows, wrong, shown = counted(sources), [], {}
     for x in consoles:
@@ -39,16 +40,20 @@ def check(sources, consoles, regions=None):
                 continue
             span = {"cnt": [n], "hop": range(n - 9, n + 1)}.get(kind) or [v for v in rows if v < n]
             got = {r["o"]: (r["n"], r["s"]) for r in w["rows"]}
+            named, lacks, returned = w.get("left_out_sites", ()), w.get("partial") and kind not in ("cnt", "hop"), []
             for p in sources:
                 ks = [r["k"] for v in span for r in rows.get(v, ()) if r["o"] == p.source]
-                named, foreign = p.source in w.get("left_out_sites", ()), "." in x.query and regions[p.source] != x.query.split(".")[1]
-                want, has = (0, 0) if named or foreign else (len(ks), sum(ks)), got.get(p.source, (0, 0))
-                if named and not foreign and (w.get("partial") or kind == "reg"):
-                    if has[0] > len(ks) or w.get("partial") and 0 < has[0] < most.get(p.source, 0):
-                        wrong.append((*where, p.source, "had", most.get(p.source), "has", has, "of", len(ks)))
-                elif has != want:
+                foreign = "." in x.query and regions[p.source] != x.query.split(".")[1]
+                is_named = p.source in named and not foreign
+                want, has = (0, 0) if is_named or foreign else (len(ks), sum(ks)), got.get(p.source, (0, 0))
+                kept = is_named and (kind == "glob" or kind == "reg" and regions and any(regions[q.source] == regions[p.source] and q.source not in named for q in sources))
+                if is_named and lacks and most.get(p.source, 0) <= has[0] <= len(ks):
+                    returned.append(p.source)
+                elif has[0] > len(ks) if kept else has != want:
                     wrong.append((*where, p.source, "has", has, "for", want, {k: v for k, v in w.items() if k != "rows"}))
                 most[p.source] = max(most.get(p.source, 0), has[0])
+            if lacks and named and not returned:
+                wrong.append((*where, "lost rows that it had shown of", named, "had", dict(most), "has", got))
     return wrong
 
 
