@@ -85,8 +85,10 @@ The rehearsal costs about 1.5 CPU-seconds, 100 MiB and 15 s, so only a switch ge
 | 15 | All at once, with the two faults above mended | 70 s | 12 | 12,000 |
 | 12 | All at once, with the plans kept and the rehearsal | 73 s | 3 | 4,400 |
 | 15 | The same with a site cut off throughout, which followed by itself | | 8 | 8,953 |
+| 12 | A canary, node by node and back, with the placer killed every 25 s | 20, 155 and 78 s | 0 | 975 |
+| 12 | Then all at once, with no fault, and the lab at most 109 ms behind | 60 s | 1 | 2,731 |
 
-The last run failed the lab's check all the same. Over two minutes after the switch the lab stalled for a second as a probe died, so another site waited for `outage_grace`, and `leave_out_after` left it out. The scenario allows that only for the site that is cut.
+The run with the cut failed the lab's check all the same. Over two minutes after the switch the lab stalled for a second as a probe died, so another site waited for `outage_grace`, and `leave_out_after` left it out. The scenario allows that only for the site that is cut.
 
 `LiveUpgradeTest` runs whole nodes in the simulator, with kills, pauses and a cut at drawn steps; 40 seeds passed. `checks/upgrades/planted` has four bugs, and it finds each.
 `as-a-service.py` runs the unit's command with no privileges, though not under systemd itself. An independent tester (a model) killed nodes, standbys, the placer and the command at their logged steps, on 9 to 12 nodes, and found nothing lost or wrong.
