@@ -136,11 +136,11 @@ Another reader (a model) judged these, also by reading.
 
 ## The last changes
 
-A second reader (a model) read the changes from 504fb71c to 9106f4a2. It too built and ran nothing. One check was eased.
+A second reader (a model) read the changes from 504fb71c to fcb4d959. It too built and ran nothing. One check was eased at first, and 691ee30d mended it.
 
 | What changed | As strict? |
 | --- | --- |
-| `rig/mixed.py` reads `left_out_sites` in place of two fields that are gone. | **No.** A partial table that has lost all of a returned site's rows now passes, and failed before. A named site in `reg` has only an upper bound, even when its whole region is out. The two scripts on regions still want all rows back. |
+| `rig/mixed.py` reads `left_out_sites` in place of two fields that are gone. | Now yes, though of several named sites only one must have kept its rows. At first a partial table that had lost all of a returned site's rows passed, and a region that was out had only an upper bound. |
 | `changes.py`, `ledger.py`, `panes.py` and `left-out-sites.py` skip a table over sums while a site is named. | By [the changed promise](sums-in-outages.md). But all except `panes.py` skip the other sites' rows too, `ledger.py` its comparison of consoles, and `changes.py` a partial window's missing sources. The new `kept_sums` and the simulator judge such windows' rows. |
 | `used-upgrade.py` accepts a left-out site's earlier rows. | By that promise. They must be exactly its rows up to some window. It now excuses any partial window that names a site. |
 | `cuts.py` takes a partial window for recovered, and two regression scripts ask the query's page whether a site counts. | Yes. The event no longer tells a site that is out from one whose rows are lacking. |
@@ -151,11 +151,13 @@ A second reader (a model) read the changes from 504fb71c to 9106f4a2. It too bui
 | `DeadlinesTest` has two tests fewer that are expected to fail, and the table meets all 27 choices. So has `ClosingAcrossRestartsTest` one. | Stricter |
 | `PlacementTest` keeps every replica off console members under a declared peak, and tries a full heap. | Stricter |
 | `MisreadTest` replaces `ReadCheckTest`, and `KeepingTest.aReaderNoticesAMisreadValueByItself` was deleted. | Stricter. The flips and cuts are the same, but last only for the read, and spools and spills are new. The deleted test was of pages' checksums, which are gone. So other programs that read these files no longer notice a flipped bit. |
-| The sealing model lost `misleads`, and drops a predecessor's last words. | Yes. The first checked the fingerprint, which is gone. `CloseModel` shows what the second assumes. |
+| The sealing model lost `misleads`, and drops a predecessor's last words. | Yes. The first checked the fingerprint, which is gone. The code drops no such words, but a close is synced before it is told, so a successor with a whole disk backs it and doesn't judge it again. `CloseModel` keeps those words, and checks that. |
 | `MarkEchoesTest`, `LostSealsTest`, `MarkCollector`, `snapshots.py` and a planted bug follow the new stub. | Stricter. Every stub is now looked up. |
 | `FencingTest.liftingAFenceAlone…` cuts the witness off. | Yes. It shows a loss, which that node would report. |
 | `ResultCheck` takes lacking sites from the catalog, and has `unnamed-gap`. A restore may bring back a dropped reader. | Stricter, and the second mends a false alarm. |
 | The lab fails a site that is left out under a promise of its own, and reads routes only for a limit on them. | Yes. The same runs fail, though nodes have a little less to do in some. |
+| `RefusalsTest` refuses an `OVER` with `ORDER BY`, where it refused one without. | Yes. The other form is now allowed. |
+| `TenantChangeTest` failed, with 11 slow changes where 10 are allowed. | It is unchanged. [The writer](one-writer.md#callers-behind-a-cut-took-turns-to-depose-the-writer) was mended, in a way that only affects when a term begins. |
 | `come-and-go.yaml` may take 300 s to form, and not 180. | It is a longer limit, before the load and the faults. |
 | `merge.yaml` is off the list of known failures. | After a fix, and [one run](busy-console-members.md#the-merge-that-didnt-come). |
 | The rig's `Recorder` sends no rows from before its source is awaited. | Yes. Nothing promises that those are on time. |
@@ -165,9 +167,11 @@ A second reader (a model) read the changes from 504fb71c to 9106f4a2. It too bui
 | Snapshots with no witness | [The journal's](high-water-marks.md#what-is-left) do. The row also counted other nodes that have only restarted, and **that doesn't hold**: a console node has the later windows on its disk, and nobody asks it. The table trio, and a cluster of three, have no witness among the nodes. |
 | A site returns to a table over sums after the logs have let its absence go | **There are none.** It is a trade-off, and in one case a loss that 0.6 didn't have. If the table is older than its input, and the site is not a whole region of a table by `region`, 0.6 waited unless it was forced. Now the query goes on, and one trio that runs short of room ends the hold at all. |
 
+The guarantees now claim less, and the README's known issues have both losses.
+
 Three parts of the product were read too.
 
 - **`braid upgrade`.** A version has no slash, and is checked again where it becomes a path. So a request can start only the installed release or a staged one. Unpacked by root, a release kept its builder's user id, and the manual now prevents that.
-  One suspicion takes two faults. A successor may do without a peer even if it finds its log damaged, and the models give it only a whole disk.
+  One suspicion takes two faults. A successor may do without a peer even if it finds its log damaged, and the models give it only a whole disk. It could then judge a window again that this peer has sealed without a vote.
 - **Verified reads.** DuckDB's library for both processors imports no `readv`, `pread64` or `sendfile`. It imports `mmap` and `fread`, which nothing intercepts, but `MisreadTest` shows that pieces and spills don't come that way. Questions don't spill.
 - **Backed closes, stubs and witnesses.** Nothing wrong was found.
