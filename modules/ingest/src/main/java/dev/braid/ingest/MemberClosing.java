@@ -44,6 +44,7 @@ final class MemberClosing {
             MemberCore core,
             OtherShards others,
             HistoryMerge history,
+            Polls.Spares spares,
             BooleanSupplier indexIsFull,
             LongPredicate mayJudge) {
         this.core = core;
@@ -51,8 +52,7 @@ final class MemberClosing {
                 core.loop, core.peers, core.availability, failed -> history.due(core.peers.other(failed)));
         forwarders = new Forwarders(others, core.name, core.readThrough);
         witness = new RequestWitness(core.peers, core.ledger, core.roster, peerWatch);
-        polls = new Polls(
-                core.peers, core.pulse, core.roster, forwarders, core.admission::supply, core.transfers::isBringing);
+        polls = new Polls(core.peers, core.pulse, core.roster, forwarders, spares, core.transfers::isBringing);
         outages = new OutageDetector(core.roster, polls, indexIsFull, others);
         grace = new GracePeriod(core.loop, core.pulse, core.peers, core.ledger, core.roster, peerWatch, polls, outages);
         closer = new Closer(

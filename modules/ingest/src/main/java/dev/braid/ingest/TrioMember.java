@@ -37,6 +37,8 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +100,8 @@ final class TrioMember implements TrioPeer.Handler {
         store = core.store;
         catalogFence = new CatalogFence(loop, store, on.common.cluster().get());
         recovering = new MemberRecovery(core, on);
-        closing = new MemberClosing(core, others, recovering.history, this::isIndexNearlyFull, this::mayJudge);
+        closing = new MemberClosing(
+                core, others, recovering.history, this::supply, this::isIndexNearlyFull, this::mayJudge);
         saving = new MemberSaving(core, others, catalog, recovering, closing);
 
         var arrivals = new Arrivals(store, core.fetcher, saving.arrivalIndex, recovering::mayBeOnNoDisk);
@@ -467,6 +470,10 @@ final class TrioMember implements TrioPeer.Handler {
 
     private boolean isIndexNearlyFull() {
         return saving.intake.isIndexNearlyFull();
+    }
+
+    private void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches, boolean evenIfCopied) {
+        core.admission.supply(peer, window, reaches, evenIfCopied ? Set.of() : saving.receipts.owedBy(peer));
     }
 
     private boolean mayJudge(long window) {

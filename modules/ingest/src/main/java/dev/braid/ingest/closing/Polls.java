@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Polls {
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public interface Spares {
-        void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches);
+        /** @param evenIfCopied also those whose copies are on their way to it */
+        void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches, boolean evenIfCopied);
     }
 
     private static final long UNMET = Long.MAX_VALUE / 2;
@@ -84,13 +85,13 @@ public final class Polls {
             sources.add(source);
         }
         if (!wantsLeases) {
-            spares.supply(peer, window, reaches);
+            spares.supply(peer, window, reaches, false);
             return;
         }
         Side side = sides[peer.slot()];
         readThrough.refresh(() -> {
             if (!side.equals(sides[peer.slot()])) return;
-            spares.supply(peer, window, reaches);
+            spares.supply(peer, window, reaches, true);
             WireWriter out = peer.send(Item.LEASES).varint(window).varint(sources.size());
             for (Source source : sources) {
                 long millis = source.lease.remainder(window, peers.siteMillis()).millis();

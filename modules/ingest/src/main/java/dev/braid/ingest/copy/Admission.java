@@ -15,11 +15,13 @@ import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
@@ -154,11 +156,13 @@ public final class Admission {
                 : null;
     }
 
-    /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
-    public void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches) {
+    /** Sends a peer the batches of a window that go beyond where some sources have reached there, but for those that it is getting anyway. */
+    public void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches, Set<Digest> copied) {
         reaches.forEach((source, reach) -> {
             for (Entry entry : store.batchesOf(source, window))
-                if (entry.label().until() > reach && store.content(entry) instanceof Content content)
+                if (entry.label().until() > reach
+                        && !copied.contains(entry.label().key())
+                        && store.content(entry) instanceof Content content)
                     Copies.send(peer, Item.SPARE, entry.label(), content);
         });
     }

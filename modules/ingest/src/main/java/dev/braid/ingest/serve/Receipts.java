@@ -32,7 +32,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Sees a stored batch through to its receipt. That takes a copy on a second machine, two on-time copies or else the seal, and proof against rivals: the
@@ -188,6 +190,11 @@ public final class Receipts {
 
     public boolean isIdle() {
         return waiting.isEmpty();
+    }
+
+    /** The batches whose copies a peer has been sent in this session, and has yet to answer. */
+    public Set<Digest> owedBy(TrioPeer peer) {
+        return owed.get(peer.slot()).stream().map(batch -> batch.label.key()).collect(Collectors.toSet());
     }
 
     boolean isOverloaded() {
