@@ -34,6 +34,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private static final long OVERDUE_MILLIS = 800;
 
     private static final long QUIET_NANOS = 400_000_000;
+    private static final long STALL_NANOS = 1_500_000_000;
     private static final long SILENT_NANOS = 2_500_000_000L;
     private static final long LOCATING_NANOS = 2_000_000_000;
 
@@ -232,9 +233,13 @@ final class VersionResults implements FrameReceiver.Listener {
         if (receiver != null) receiver.reviewStandIns(overdue());
         if (awaitsRecent() && !overdue()) pollPeer();
         if (!overdue()) return awaitsRecent();
-        // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
-        if (syncedAt != next) results.store.sync(() -> {});
-        syncedAt = next;
+        // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember. A window that
+        // is
+        // only slow gets no sync, or one slow trio would cost every console node one for each query and second.
+        if (syncedAt != next && context.loop.nanos() - arrivalNanos > STALL_NANOS) {
+            results.store.sync(() -> {});
+            syncedAt = next;
+        }
         if (context.loop.nanos() - arrivalNanos >= QUIET_NANOS || present() > next + FAR_WINDOWS) pollPeer();
         Producer stage = context.finalStage(query, next);
         if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
