@@ -24,6 +24,9 @@ public final class StatusPoller {
     /** After such a break, as after a pause, silence since the last question proves nothing. */
     private static final long LAPSE_NANOS = 2_500_000_000L;
 
+    /** The slowest answer is remembered for so long, and a slower one counts as this. */
+    private static final long MEMORY_NANOS = 5_000_000_000L, SLOWEST_NANOS = 600_000_000;
+
     private record Subject(NodeId node, Partition partition) {}
 
     private static final class Exchange {
@@ -39,6 +42,7 @@ public final class StatusPoller {
     private final Messenger messenger;
     private final Messenger.Channel replyOn;
     private final Map<Subject, Exchange> exchanges = new HashMap<>();
+    private long slowestNanos, slowestAtNanos;
 
     public StatusPoller(Loop loop, Messenger messenger, Messenger.Channel replyOn) {
         this.loop = loop;
@@ -71,9 +75,24 @@ public final class StatusPoller {
         return loop.nanos() - exchange.answeredNanos < stretched(FRESH_NANOS, node) ? exchange.answer : null;
     }
 
-    /** In a jam every consumer is late at once, and their questions would crowd out the frames that they wait for. */
+    /**
+     * In a jam, or when nodes are full, every consumer is late at once. Their questions would crowd out the frames that they wait for,
+     * and their stand-ins would do each slow replica's work again. So all waits grow with the time that answers have lately taken.
+     */
     private long stretched(long nanos, NodeId node) {
-        return messenger.jammed(node) ? JAM_STRETCH * nanos : nanos;
+        long slowNanos = Math.max(0, 2 * slowestNanos() - SUSPECT_NANOS);
+        return Math.max(nanos + slowNanos, messenger.jammed(node) ? JAM_STRETCH * nanos : 0);
+    }
+
+    private long slowestNanos() {
+        return loop.nanos() - slowestAtNanos < MEMORY_NANOS ? slowestNanos : 0;
+    }
+
+    /** One that ends a cut or a pause says nothing of the next. */
+    private void noteAnswer(long tookNanos) {
+        if (tookNanos > LAPSE_NANOS || Math.min(tookNanos, SLOWEST_NANOS) < slowestNanos()) return;
+        slowestNanos = Math.min(tookNanos, SLOWEST_NANOS);
+        slowestAtNanos = loop.nanos();
     }
 
     /** Whether a replica that was just asked has not had the time to answer yet. */
@@ -90,6 +109,8 @@ public final class StatusPoller {
         Exchange exchange = exchanges.get(new Subject(from, status.partition()));
         if (exchange == null) return false;
         boolean first = freshAnswer(exchange, from) == null;
+        if (exchange.unanswered)
+            noteAnswer(loop.nanos() - exchange.unansweredSinceNanos - messenger.roundTripNanos(from));
         exchange.unanswered = false;
         exchange.answer = status;
         exchange.answeredNanos = loop.nanos();

@@ -74,6 +74,27 @@ class StatusPollerTest {
     }
 
     @Test
+    void whileAnswersAreSlowASlowReplicaIsNotSilentAndADeadOneStillIs() {
+        answerAfter(500);
+        for (int i = 0; i < 20; i++) assertThat(answerAfter(700)).isPositive();
+        poller.nanosUntilSilent(PRODUCER, 5);
+        world.runFor(Duration.ofMillis(1300));
+        assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isZero();
+        for (int i = 0; i < 5; i++) answerAfter(110);
+        assertThat(answerAfter(250)).as("the patience is short again").isZero();
+    }
+
+    /** Asks, and returns how much patience was left when the answer came. */
+    private long answerAfter(int millis) {
+        poller.nanosUntilSilent(PRODUCER, 5);
+        world.runFor(Duration.ofMillis(millis));
+        long left = poller.nanosUntilSilent(PRODUCER, 5);
+        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, HoldUps.NONE));
+        world.runFor(Duration.ofMillis(1500));
+        return left;
+    }
+
+    @Test
     void aJamGetsAQuarterOfTheQuestions() {
         int usual = questionsIn14Seconds();
         jammed = true;
