@@ -258,3 +258,9 @@ Release 0.6 and 8a7f06b0 took turns on 32 cores, with 1.19 million rows a second
 | 703 | 11.43 | 8.78 | 992 ms | 3,949 ms, and 66% on time |
 
 The machine was uneven: 0.6's own cost varied by over twice, and in the last run the lab itself lagged by a second. So the ratio is 39 to 78%, against a target of 40. The best run is 2.1 µs a row, against 1.6.
+
+## The third question
+
+What multiplies when a one-core trio with consoles gets slow, and keeps it slow? On one machine a packet costs a tenth as much, and the trio doesn't tip.
+So 27 machines count requests, messages and packets at three such sites. Then: with that ended, do the 390 hold 20 million rows a second through a power loss, capped detours and a narrow catch-up?
+The first large run collapsed, when regional feeds and stand-ins began for nodes that were only slow. A second asks the same with both ended.

@@ -93,6 +93,20 @@ class LostSiteTest {
                 .containsOnly("false");
     }
 
+    /** A site's reports pass through its first node, which is replaced only if it stands still for longer. */
+    @Test
+    void aSiteWhoseReportsAreSlowStartsNoFeedWhileItsRowsFlow() {
+        run(60);
+        Machine head = world.machine("s0-1");
+        for (int round = 0; round < 10; round++) {
+            head.pause();
+            world.runFor(Duration.ofMillis(2900));
+            head.resume();
+            world.runFor(Duration.ofMillis(3300));
+            assertThat(cluster.catalog().queries()).noneMatch(Query::isRegionalFeed);
+        }
+    }
+
     @Test
     void feedsThatAlwaysRunFollowTheirQuery() {
         String sql =

@@ -10,6 +10,7 @@ import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
@@ -35,8 +36,13 @@ public final class RegionalFeeds {
     private static final long LOST_MILLIS = 5000;
     /** A site that answers but seals nothing usually waits for a source's failover, which is over by then. */
     private static final long STALLED_MILLIS = 15_000;
+    /** How much longer than a period of reports the consoles must have got no window. */
+    private static final long STOPPED_MILLIS = 1500;
     /** Standby feeds outlast the trouble, so that a flapping link doesn't have them replay their history again and again. */
     private static final long LINGER_NANOS = Seconds.nanos(60);
+
+    /** How far a query's results have come, and since when. */
+    private record Progress(long nextWindow, long sinceMillis) {}
 
     private final Loop loop;
     private final ClusterView view;
@@ -44,6 +50,7 @@ public final class RegionalFeeds {
     private final Handovers handovers;
     private final long startNanos;
     private final Map<String, Long> heldUpNanos = new HashMap<>();
+    private final Map<String, Progress> progress = new HashMap<>();
 
     public RegionalFeeds(Loop loop, ClusterView view, Incidents incidents, Handovers handovers) {
         this.loop = loop;
@@ -58,13 +65,15 @@ public final class RegionalFeeds {
         var feeds = new TreeMap<String, Query>();
         for (Query query : state.catalog().queries()) if (query.isRegionalFeed()) feeds.put(query.name(), query);
         var kept = new HashSet<String>();
+        progress.keySet()
+                .retainAll(state.catalog().queries().stream().map(Query::name).toList());
         for (Query parent : state.catalog().queries()) {
             List<String> regions = parent.isOpen() && QueryLife.of(draft, parent.name()) != QueryLife.DROPPING
                     ? state.feedRegions(parent)
                     : List.of();
             if (regions.isEmpty()) continue;
             boolean always = parent.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.ALWAYS;
-            boolean heldUp = isHeldUp(state, parent);
+            boolean heldUp = hasStopped(state, parent) && lacksATrio(state, parent);
             if (heldUp) heldUpNanos.put(parent.name(), loop.nanos());
             // A new placer doesn't know when the trouble ended.
             if (!always && !heldUpNanos.containsKey(parent.name()) && loop.nanos() - startNanos > LINGER_NANOS)
@@ -85,8 +94,24 @@ public final class RegionalFeeds {
                 Handovers.drop(state, draft, feed);
     }
 
+    /** A slow node can hold up a site's reports while its rows flow. The feeds' replays would then fill every trio for nothing. */
+    private boolean hasStopped(ClusterState state, Query parent) {
+        long next = 0;
+        for (Query version : state.chain(parent.name())) {
+            next = Lag.nextResult(view, state.topology(), version);
+            if (next < version.endWindow()) break;
+        }
+        Progress known = progress.get(parent.name());
+        if (known == null || next != known.nextWindow()) {
+            known = new Progress(next, known == null ? Windows.endMillis(next) : view.millis());
+            progress.put(parent.name(), known);
+        }
+        long periodMillis = Seconds.toMillis(ReportGroups.periodNanos(state.topology()));
+        return view.millis() - known.sinceMillis() >= periodMillis + STOPPED_MILLIS;
+    }
+
     /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
-    private boolean isHeldUp(ClusterState state, Query parent) {
+    private boolean lacksATrio(ClusterState state, Query parent) {
         return state.triosOf(parent).stream().anyMatch(trio -> {
             if (Lag.sealedBefore(view, trio) <= parent.inputFromWindow()
                     && view.millis() - Windows.startMillis(parent.inputFromWindow()) < Seconds.toMillis(LINGER_NANOS))
