@@ -153,9 +153,11 @@ public final class RequestWitness {
     /** A member that was cut off may answer a request whose batch has long had its receipt from another. */
     public void receiveSlowAnswer(WireReader in, Store store) {
         long heldMillis = in.varint();
-        if (!(roster.find(SourceId.read(in)) instanceof Source source)) return;
-        if (in.bool() && store.find(in.varint(), in.digest()) instanceof Entry held && held.isSavedOnTime())
-            source.budget.excuse(heldMillis, peers.siteMillis());
+        SourceId id = SourceId.read(in);
+        boolean hadItsReceipt =
+                in.bool() && store.find(in.varint(), in.digest()) instanceof Entry held && held.isSavedOnTime();
+        if (!(roster.find(id) instanceof Source source)) return;
+        if (hadItsReceipt) source.budget.excuse(heldMillis, peers.siteMillis());
         else excuse(source, heldMillis);
     }
 
