@@ -68,13 +68,14 @@ which takes under a second. So it reads the nodes' logs, and strikes just as one
 | Seed and words | Commit | Right windows | What it met |
 | --- | --- | --- | --- |
 | `1 switch nodes placer disk` | Just before f505c2b6 | 2,613 | A node was killed as it took over, and a disk was emptied afterwards. |
-| `2 rolling nodes standby command placer` | The same | All that were judged | A canary, all nodes and back again, with a kill at each step |
+| `2 rolling nodes standby command placer` | The same | 6,587 | A canary, all nodes and back again, with a kill at each step |
 | `3 4 switch site nodes` | f505c2b6 | 3,320 | A site was cut off throughout, and a node was killed as it handed over. |
 | `4 switch all changes` | f505c2b6 | 2,253 | All nodes were killed at the commit, and queries were replaced. |
 | `5 switch edge split` | f505c2b6 | 2,222 | A cut went through two trios at the commit. Results stood still until it healed. |
 | `6 switch away frozen` | f505c2b6 | 2,180 | A node was down, and the placer stood still for 20 s at the commit. |
 | `7 switch expired site standby` | a832dfbd | 4,587 | Tables whose input had expired, a site cut off, and two standbys killed |
 | `8 rolling switch site command` | a832dfbd | 6,373 | A site was cut off throughout, and the command was killed six times. |
+| `9 switch edge placer nodes disk` | fcb4d959 | 2,866 | The placer and a node were killed, a site was cut off at the commit, and a disk was emptied. |
 
 No window was wrong, missing or repeated, and no row or change was lost. Three runs exited with 1, by faults of the script:
 
@@ -82,18 +83,30 @@ No window was wrong, missing or repeated, and no row or change was lost. Three r
 - In seed 7 the cut outlasted the retention, so consoles at that site rightly got 410. With `expired`, only one site now has consoles.
 
 While a site is cut off, going node by node doesn't end: the table trio's other members, and the replicas of a query that waits, may not stop. The command says so, as the manual promises.
-`upgrade-refusals.py`, as an ordinary user, found that a file `release` with no final newline was ignored. The command's last line could also be "Done: 9 of 9 nodes" on twelve. ed3fc468 fixes both.
+In seeds 5 and 9 the cut came at the commit, and `leave_out_after` did nothing in its 35 s. In seed 7, where it came earlier, results flowed. The likely cause, which was not traced,
+is that every member of the catalog starts at a switch, and may vote only once it has heard three of the other four.
+
+Those probes have leases of 10 s. So at 9cf56f48, `shipped-senders.py` took agents, `probe.py` and Java clients, which have half a second, node by node, back again and through a switch on one trio. None of 22,148 rows was late or lost.
+
+`upgrade-refusals.py`, as an ordinary user, found that a file `release` with no final newline was ignored. The command's last line could also be "Done: 9 of 9 nodes" on twelve. ed3fc468 fixes both, and the script holds at 9cf56f48.
 
 ## The rest
 
 | Campaign | Commit | Result |
 | --- | --- | --- |
 | `left-out-sites.py`, seeds 21 to 23 | 4bb0014b, f505c2b6, 14359799 | 8,500 right windows through 49 faults. A table and a long window over sums must now have all rows of each site that counts, and a left-out site's up to some second. |
-| `misread-answers.py 1 150` | 4bb0014b | 430 answers, none wrong, through bits that flicker or rot, cut files, a full disk, dead engines and power loss. [A damaged part gets 400](../checks/regressions/history/damaged-part-blames-the-question.md). |
-| `compressed-bodies.py` | 4bb0014b | [Many empty gzip files end a node](../checks/regressions/isolation/empty-gzip-members-end-a-node.md), which db1bc2a9 fixes. |
+| `left-out-sites.py 24 230 1 4 rough long` | 9106f4a2 | 3,181 right windows, and 19 that the model called wrong. A young table had kept a gap, as the guarantees allow, and the site was then left out again. Such windows name the site, but are no longer `partial`. The model now allows that, and this seed was not run again. |
+| `left-out-sites.py 25 330 0 4 long mature` | 9106f4a2 | 4,491 right windows. After an outage of nearly twice the retention, in which every node restarted, tables over sums had all rows. |
+| `misread-answers.py 1 150` | 4bb0014b | 430 answers, none wrong, through bits that flicker or rot, cut files, a full disk, dead engines and power loss. [A damaged part gets 400](../checks/regressions/history/damaged-part-blames-the-question.md), which 04931cf5 fixes. |
+| `compressed-bodies.py` | 4bb0014b, 9cf56f48 | [Many empty gzip files end a node](../checks/regressions/isolation/empty-gzip-members-end-a-node.md), which db1bc2a9 fixes. The first run then ended on a fault of the rig. In the second, 547,349 rows equal their receipts, through kills and 17 costly bodies. |
 | `shares-and-parts.py`, seeds 1 and 2 | f505c2b6, a832dfbd | 125 queries equal PostgreSQL's in 1,875 windows. 65 were refused, 37 of them as a join, though most have none: an ordered `OVER` on raw rows needs a key with many values. |
 | `paths.py` | f505c2b6 | 66 windows equal a model, with the agent and two kills. |
 | `incidents.py` | 964663d7 | Three spells agree with a console's record, after a restart too. |
 | `witnesses.py 1 6` | 255be677 | The loss of a single one-off stopped the trio both times, though no sender echoed marks. No disk, or one, never did. |
 | `shared-connections.py` | 255be677 | 12,892 windows are right at 18 consoles. A quick one never waited a second for a status. |
 | `used-upgrade.py`, from 0.6 | 255be677 | It failed on three tables over sums, since it still wanted a suspended site's rows to be gone. It now demands that site's rows up to some window. All else held. |
+| The same, with `early` | 9cf56f48, 9106f4a2 | Both held. In the first, tables by region lacked the returned site's rows, and said so. Since c3114b09 they have them. |
+
+## Not reached
+
+Upgrades with warm standbys, TLS, shards, real power loss, a table whose plan differs, or over 12 nodes. Questions over packed results. Fences, closes after a lost disk, and stand-ins had no campaign of their own.

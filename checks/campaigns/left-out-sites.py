@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long] [lonely]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
+"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long] [mature] [lonely]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
 
 Every window must come once and in order, be the same at all consoles, those at lost sites too, and equal the answer over the sites that it says it
 counts. There are drawn queries, tables, a long window, stacked queries and a dashboard's question. With `orders`, an operator also suspends and resumes sites.
 `rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place.
-`long` has an outage that outlasts the retention. With `lonely`, three regions have one site each."""
+`long` has an outage that outlasts the retention. With `mature` it begins after two minutes, so no table may keep a gap. With `lonely`, three regions have one site each."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
@@ -76,7 +76,7 @@ def outages(n):
 
 def long_outage():
     """It outlasts the retention, and every node restarts in it."""
-    out.add(site := names[3]), time.sleep(15), set_cut(site, True)
+    out.add(site := names[3]), time.sleep(140 if "mature" in sys.argv else 15), set_cut(site, True)
     time.sleep(130)
     need(eventually(lambda: out == {site} and (out.update(names) or True), 60, 0.01), "the other faults never paused")
     say("FAULT all nodes restart")
@@ -127,6 +127,9 @@ for thread in [spawn(outages, 0), spawn(long_outage) if LONG else spawn(outages,
 time.sleep(20)
 judge_answers()
 say("left out at the end:", {name: json.loads(events[-1][1]).get("left_out_sites") for (name, _), events in record.seen.items() if events})
+names_a_site = lambda: {name for (name, _), events in record.seen.items() if events and b"left_out_sites" in events[-1][1]}
+if "mature" in sys.argv and not eventually(lambda: not names_a_site(), 100):
+    record.wrong.append(f"{names_a_site()} still lack a site's rows")
 if "orders" not in sys.argv and any(b"left_out_sites" in event[1] for (name, _), events in record.seen.items() if name == "waits" for event in events):
     record.wrong.append("a query left a site out without having asked to")
 record.finish(probes)
