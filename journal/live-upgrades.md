@@ -47,7 +47,7 @@ The cost: after an upgrade, signals other than those that end it don't reach the
 
 ## A member that has just died
 
-A start merges from both peers, since its disk may be old. A successor's can't be: it has the files of a process that ran a moment ago. So a member that was whole lets its successor do without one peer, and a member of the catalog passes on that it remembers its votes.
+A start merges from both peers, since its disk may be old. A successor's can't be: it has the files of a process that ran a moment ago. So a member that was whole lets its successor do without one peer, unless [the log is damaged](bugs/damaged-successor-skips-a-peer.md), and a member of the catalog passes on that it remembers its votes.
 Waiting for a fence instead would have left the seconds between a death and its fence uncovered.
 
 `Model` and `CloseModel` have that step, and dropping "only a member that has merged" breaks a promise. `Model` first failed with the step. It let a member judge a window again whenever no unanimous seal existed *yet*, which is too much

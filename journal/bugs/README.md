@@ -22,6 +22,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 - [backfill-lost-during-refill](backfill-lost-during-refill.md)
 - [cold-backups-pass-for-a-move](cold-backups-pass-for-a-move.md) ([script](../../checks/regressions/saving/cold-backups-pass-for-a-move.md))
+- [damaged-successor-skips-a-peer](damaged-successor-skips-a-peer.md)
 - [known-n1-two-old-disks](known-n1-two-old-disks.md) ([script](../../checks/regressions/saving/known-n1-two-old-disks.md))
 - [known-n2-second-disk-lost](known-n2-second-disk-lost.md) ([script](../../checks/regressions/saving/known-n2-second-disk-lost.md))
 - [logs-restored-in-place-pass-for-current](logs-restored-in-place-pass-for-current.md) ([script](../../checks/regressions/saving/logs-restored-in-place-pass-for-current.md))

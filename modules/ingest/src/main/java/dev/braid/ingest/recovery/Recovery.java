@@ -73,7 +73,7 @@ public final class Recovery {
         NONE,
         /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
         FOUNDER,
-        /** This process has taken over from one that was whole, with the same files, so it too has forgotten nothing. */
+        /** This process has taken over from one that was whole, with the same files, so it too has forgotten nothing, unless those are damaged. */
         SUCCESSOR,
         /** An operator has said to go on from the one disk that is left. */
         ONE_DISK
@@ -586,7 +586,7 @@ public final class Recovery {
     }
 
     private boolean hasForgottenNothing() {
-        return excuse == Excuse.FOUNDER || excuse == Excuse.SUCCESSOR;
+        return excuse == Excuse.FOUNDER || (excuse == Excuse.SUCCESSOR && !store.mayHaveLostRecords());
     }
 
     /**

@@ -59,6 +59,7 @@ public final class Store {
 
     private int unsyncedAtStart;
     private boolean lostEntries;
+    private boolean isFlawed;
 
     public Store(Platform platform, String shard, Runnable onSynced) {
         this.shard = shard;
@@ -176,6 +177,11 @@ public final class Store {
     /** Whether the log was found shorter than it has been, as when a backup is copied over its files. */
     public boolean wasOverwritten() {
         return wasOverwritten;
+    }
+
+    /** Whether this run has seen any sign that records are gone. A torn write is one, since damage at the tail looks the same. */
+    public boolean mayHaveLostRecords() {
+        return isFlawed || lostEntries || wasOverwritten;
     }
 
     /** Takes the log as it is for whole. */
@@ -381,6 +387,7 @@ public final class Store {
     /** Whether an index has been rebuilt since the last call, in which case damaged records have gone without a trace. */
     public boolean takeLostEntries() {
         boolean lost = lostEntries;
+        isFlawed |= lost;
         lostEntries = false;
         return lost;
     }
@@ -599,6 +606,7 @@ public final class Store {
         fence = fence.max(segment.fence);
         if (!segment.catalogMark.equals(CatalogMark.NONE)) catalogMark = segment.catalogMark;
         damage.add(segment.damagedSpans);
+        isFlawed |= segment.isFlawed;
         index.adopt(segment);
         if (segment.finished || segment.number == segments.getLast().number) return;
         unsyncedAtStart++;
