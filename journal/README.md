@@ -171,6 +171,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [answers](answers.md) | How an answer proves what it covers |
 | [live-upgrades](live-upgrades.md) | A warm standby beside each node, which takes over node by node or all at once |
+| [golden-bytes](golden-bytes.md) | How CI notices that a message, frame or file has changed |
 | [upgrade-step](upgrade-step.md) | One step that converts old data and plans every query again, so that nodes know one format |
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
 | [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |

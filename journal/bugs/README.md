@@ -212,6 +212,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [limit-in-parentheses-gives-wrong-rows](limit-in-parentheses-gives-wrong-rows.md)
 - [negative-zero-counts-twice](negative-zero-counts-twice.md) ([script](../../checks/regressions/saving/negative-zero-counts-twice.md))
 - [relay-resent-in-other-order-gets-409](relay-resent-in-other-order-gets-409.md) ([script](../../checks/regressions/saving/relay-resent-in-other-order-gets-409.md))
+- [signal-lets-a-function-answer](signal-lets-a-function-answer.md)
 - [sql-misreadings](sql-misreadings.md)
 - [subnormal-mean](subnormal-mean.md)
 - [time-reach-rounded](time-reach-rounded.md)
