@@ -136,12 +136,13 @@ Another reader (a model) judged these, also by reading.
 
 ## The last changes
 
-A second reader (a model) read the changes from 504fb71c to fcb4d959. It too built and ran nothing. One check was eased at first, and 691ee30d mended it.
+A second reader (a model) read the changes from 504fb71c to 730cc892. It too built and ran nothing. One check was eased at first, and 691ee30d mended it.
 
 | What changed | As strict? |
 | --- | --- |
 | `rig/mixed.py` reads `left_out_sites` in place of two fields that are gone. | Now yes, though of several named sites only one must have kept its rows. At first a partial table that had lost all of a returned site's rows passed, and a region that was out had only an upper bound. |
 | `changes.py`, `ledger.py`, `panes.py` and `left-out-sites.py` skip a table over sums while a site is named. | By [the changed promise](sums-in-outages.md). But all except `panes.py` skip the other sites' rows too, `ledger.py` its comparison of consoles, and `changes.py` a partial window's missing sources. The new `kept_sums` and the simulator judge such windows' rows. |
+| `kept_sums` excuses a named site once a partial window has named it, in runs with an outage that outlasts the retention. | Stricter for the other sites, whose rows it skipped in partial windows. The excuse now also covers that site's later outages. `mature` allows no gap at the end. |
 | `used-upgrade.py` accepts a left-out site's earlier rows. | By that promise. They must be exactly its rows up to some window. It now excuses any partial window that names a site. |
 | `cuts.py` takes a partial window for recovered, and two regression scripts ask the query's page whether a site counts. | Yes. The event no longer tells a site that is out from one whose rows are lacking. |
 | Tests of suspensions that were refused without force were deleted or rewritten, in `TableTest`, `TableCustodyTest`, `SiteRepairTest` and `NewSiteInSuspendedRegionTest`. | By that promise. They now want exact numbers of keys. `aResumeEndsTheForce…` moved to `SiteRemovalTest`, where it looks only at the catalog. |
@@ -172,6 +173,6 @@ The guarantees now claim less, and the README's known issues have both losses.
 Three parts of the product were read too.
 
 - **`braid upgrade`.** A version has no slash, and is checked again where it becomes a path. So a request can start only the installed release or a staged one. Unpacked by root, a release kept its builder's user id, and the manual now prevents that.
-  One suspicion takes two faults. A successor may do without a peer even if it finds its log damaged, and the models give it only a whole disk. It could then judge a window again that this peer has sealed without a vote.
+  One suspicion takes two faults. A successor may do without a peer even if it finds its log damaged, and the models give it only a whole disk. It could then judge a window again that this peer has sealed without a vote. Since 730cc892 it merges from both.
 - **Verified reads.** DuckDB's library for both processors imports no `readv`, `pread64` or `sendfile`. It imports `mmap` and `fread`, which nothing intercepts, but `MisreadTest` shows that pieces and spills don't come that way. Questions don't spill.
 - **Backed closes, stubs and witnesses.** Nothing wrong was found.
