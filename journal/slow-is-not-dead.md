@@ -42,7 +42,7 @@ The second run changed its rules every 5 s, on the same machines. Each figure is
 | What | Seen | Rule now | Its own gain |
 | --- | --- | --- | --- |
 | Standby feeds | At 390, one site's reports were late while every window was on time. Over 200 replicas started and replayed the query's history. Within 4 s the mean machine went from 47 to 94% busy, and the cluster stayed behind for five minutes. A script of ours added to the load at the third second. | A feed starts only if the consoles have also got no window for a period of reports and 1.5 s. | A test pauses a site's first node for 2.9 s at a time. It started feeds, and now doesn't. |
-| Stand-ins | A replica had 100 ms and a round trip to answer, which a full node never does. Each stand-in subscribes to all inputs, and site stages compute old windows for it. That run had 11,000 starts of replicas in all. | All of a consumer's waits grow by twice the slowest answer of the last 5 s. | Not measured alone. With the other rules, the next run had 105 in 135 s, though it was up to 10 s late. |
+| Stand-ins | A replica had 100 ms and a round trip to answer, which a full node never does. Each stand-in subscribes to all inputs, and site stages compute old windows for it. That run had 11,000 starts of replicas in all. | All of a consumer's waits grow by twice the slowest answer of the last 5 s. | Not measured alone. With the other rules, the next run had 105 starts in 135 s, though it was up to 10 s late. |
 | Syncs of results | A window over 800 ms made every console node sync once for each query. | Only after 1.5 s with no window | 55 to 63 syncs a second fell to 15, and the busy share by about 2 points, with windows at 1 s. |
 | Spare copies | When one member was slow, the other two asked each other for batches whose copies were under way: up to 528 in a second, beside 1,000 copies. | A peer's unanswered copies aren't sent again, unless it asks about leases. | Not measured: the quiet run had none either way. |
 

@@ -1,6 +1,6 @@
 # Where the time goes
 
-390 one-core machines held 9.5 million rows a second in [the first run](#the-first-table). [After the big changes](#after-the-big-changes) they keep up with 19.8 million, but a busy console site makes 4 to 6% of the windows late.
+390 one-core machines held 9.5 million rows a second in [the first run](#the-first-table). [After the big changes](#after-the-big-changes) they keep up with 19.8 million, but a busy console site makes 4 to 6% of the windows late. [Four longer runs](#four-runs-at-the-peak) at that load did no better: any trio with two slow machines makes every window late.
 
 ## The question
 
@@ -261,6 +261,97 @@ The machine was uneven: 0.6's own cost varied by over twice, and in the last run
 
 ## The third question
 
-What multiplies when a one-core trio with consoles gets slow, and keeps it slow? On one machine a packet costs a tenth as much, and the trio doesn't tip.
-So 27 machines count requests, messages and packets at three such sites. Then: with that ended, do the 390 hold 20 million rows a second through a power loss, capped detours and a narrow catch-up?
-The first large run collapsed, when regional feeds and stand-ins began for nodes that were only slow. A second asks the same with both ended.
+What multiplies when a one-core trio with consoles gets slow? Its packets cost most between machines, so 27 and then 33 of those [counted them](slow-is-not-dead.md).
+With that ended, do the 390 hold 20 million rows a second for minutes, through a power loss, capped detours and a narrow catch-up?
+
+## Four runs at the peak
+
+**No. They save 19.8 million rows a second, and no run met 99.9% or a p99 of 1.2 s.** The best had 96% of `anomalies` and 95% of `q1` on time, and the same build had 61% and 55% ten minutes later.
+All ran `scenarios/half-at-peak.yaml`, for 300 to 400 s. Each console now reads its queries on one connection, as the page does, which is an easier load than the earlier runs'.
+**In each run the lab lagged by over 400 ms at some time, so none is a result as a whole.** The tables give the lag, and only a row under 400 ms counts.
+
+| Run | Built on | Machines | `anomalies` on time | What happened |
+| --- | --- | --- | --- | --- |
+| 1 | a3ab717a | As they came | 27% | [Standby feeds and stand-ins](slow-is-not-dead.md) began at 56 s, and it stayed behind. The placer split `q1`'s job into 64ths, and its windows from 185 s on had not come when we stopped. |
+| 2 | a832dfbd, and the new rules | Others, as they came | 26% | Until 139 s it was 67% on time, and came back from each spell. Two trios with consoles were full, and one silent probe held every window for 10 s under `failover_grace`, and we did not trace why. Then we capped the detours. `q1`'s last 40 windows had not come when we stopped. |
+| 3 | 9cf56f48, and the new rules | The same, **sorted**: the quickest and least withheld went to the busiest sites | 96% | Below. One machine was lost for good, by chance. |
+| 4 | The same | The same, less six load machines that had lagged | 61% | Below |
+
+Runs 2 to 4 had a bug that could end a trio's session after a slow answer to a new source. It has been fixed since, and we don't know what it cost them.
+
+**The caps between regions spoiled runs 1 and 2.** While they were set, the test network itself took every machine 4,800 more packets a second, and the mean machine went from 50 to 74% busy. So runs 3 and 4 cut the ocean with no caps.
+Three times the usual traffic would not have been enough anyway. With all global slices in North America, Europe sends it 94 Mbit/s, and its other three links together carry 12.
+
+| Run 3, seconds | What went on | `anomalies`: on time | p50, ms | p99 | Slowest query's p99 | Receipts: p50 | p99 | Cores | Mbit/s | Lag |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 to 158 | No fault | 99.5% | 709 | 1,697 | 2,415 | 60 | 226 | 73 | 430 | 979 |
+| 158 to 190 | Europe cut from North America for 20 s; two relays killed in their first busy second | 100% | 697 | 1,067 | 1,831 | 60 | 205 | 74 | 513 | 496 |
+| 208 to 245 | A node of the busiest site without power for 20 s | 100% | 724 | 1,667 | 1,956 | 61 | 239 | 72 | 396 | 903 |
+| 253 to 291 | A region replica's machine held to 4 Mbit/s, where it needs about 15 | **69%** | 1,590 | 3,405 | 3,655 | 60 | 268 | 74 | 698 | 1,415 |
+| 291 to 330 | It catches up over 20 Mbit/s | 100% | 758 | 1,547 | 1,861 | 59 | 205 | 69 | 457 | 462 |
+
+| Run 4, seconds | What went on | `anomalies`: on time | p50, ms | p99 | Slowest query's p99 | Receipts: p50 | p99 | Cores | Mbit/s | Lag |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 to 102 | No fault | 100% | 743 | 1,803 | 3,135 | 60 | 210 | 74 | 443 | 331 |
+| 102 to 119 | No fault, but the smallest trio of South America stalls | **76%** | 834 | 3,345 | 4,963 | 64 | 238 | 77 | 415 | 425 |
+| 119 to 150 | The cut, and two relays killed | 100% | 700 | 1,129 | 1,933 | 64 | 212 | 76 | 528 | 197 |
+| 168 to 205 | The power loss. That small trio stalls again. | **36%** | 2,775 | 9,807 | 10,151 | 66 | 348 | 84 | 540 | 323 |
+| 214 to 252 | That trio's soundest machine held to 4 Mbit/s; a third relay killed | **12%** | 4,053 | 8,559 | 9,327 | 65 | 451 | 85 | 845 | 325 |
+| 252 to 300 | Then to 20 Mbit/s | **0%** | 31,503 | 39,519 | 39,711 | 64 | 277 | 73 | 309 | 503 |
+
+Our sorting had given that trio three of its region's worst machines. One lost 40 to 70% of its core to its host, and another was full, so the cap was a third fault in one trio.
+
+In runs 3 and 4 no window was missing or repeated, all consoles agreed, and 911,348 exported batches were right. Two exports failed, both from the lost machine. 150 answers equalled DuckDB's: all 50 queries in one window of run 3's cut, and in one each of run 4's power loss and starved replica.
+In run 4, one probe was late in a window while its site was seconds behind, and its receipt said so.
+
+| The brief's failure | Target | Runs 3 and 4 |
+| --- | --- | --- |
+| An ocean is cut | No relay overloaded, and a dead one costs no window | **Met, but with no caps.** 110 to 115 Mbit/s were relayed, 5.2 at most by one node. None was refused, and no window of `anomalies` was late. |
+| A replica is 30 s behind | The state for duplicates is flat | **Met,** for one that was starved for 37 s. All nodes together remembered 129,000 to 133,000 digests before and after, and none over 1,600. But the starved machine was also a trio's member, and windows waited for its probes. |
+| It catches up over a narrow link | The p99 rises by at most 50 ms, and no flow changes over four times a minute | Flows changed four times at most. **The rise is not shown:** run 3's p99 was 150 ms under its calm one, but that moves by more. The replica twice dropped its backlog, and had not caught up when the run ended. |
+
+### The third table
+
+Run 4, from 30 to 102 s. The median window of `anomalies` took **839** ms at its slowest console, and that of `q1` **1,200**. The worst took 1,949 and 3,256.
+The hardware's limit is 161 ms, or 650 in the 54 of 72 windows that waited out a silent probe. So that is 5.2 and 7.5 times the first, and 1.3 and 1.8 times the second. Clocks had drifted by up to about 30 ms.
+"Last" in the first two rows is a member that its trio went on without.
+
+`anomalies`:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Last batch in | 390 | 51 | 142 | 2,579 | other programs 11%, loop 11%, queries 5% | 11% | 1% | 9% | probes 50% | more work 97% |
+| Seal | 390 | 79 | 197 | 5,670 | loop 18%, queries 13%, other programs 12%, JVM 3% | 13% | 6% | 11% | mates 21% | waiting for others 71%, more work 26% |
+| Site stage | 262 | 116 | 274 | 776 | queries 41%, loop 16%, other programs 11%, JVM 6% | 13% | 1% | 11% |  | waiting for others 53%, more work 40% |
+| Network to region | 80 | 399 | 596 | 666 | loop 11%, queries 11%, other programs 10%, JVM 3% | 10% | 1% | 10% | slower senders 39%, pacing and queues 4% | waiting for others 65%, waiting for pacing and queues 19% |
+| Region stage | 80 | 440 | 619 | 804 | queries 47%, loop 12%, other programs 10%, JVM 5% | 12% | 1% | 12% |  | waiting for others 60%, more work 36% |
+| Network to final | 19 | 714 | 800 | 816 | loop 11%, other programs 11% | 9% | 1% | 11% | slower senders 30%, distance 17%, pacing and queues 5% | slower machine 42%, more work 22%, waiting for distance 17%, waiting for pacing and queues 11% |
+| Final stage | 19 | 715 | 805 | 830 | loop 24%, queries 18%, other programs 12%, JVM 4% | 13% | 1% | 15% | other input 13% | waiting for others 97% |
+| Network to console nodes | 66 | 698 | 770 | 828 | loop 13%, other programs 10%, queries 5% | 10% | 1% | 7% | pacing and queues 38%, slower senders 14% | more work 42%, waiting for pacing and queues 33%, waiting for others 21% |
+| Written to consoles | 66 | 700 | 772 | 836 | loop 55%, other programs 11%, JVM 8%, queries 7% | 10% | 1% | 4% |  | waiting for others 100% |
+| At consoles | 2,400 | 721 | 794 | 839 |  |  |  |  |  |  |
+
+`q1`, from its site stage on:
+
+| Phase | Machines | Half | 90% | Last | Computing | Sending | Disk | Withheld | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Site stage | 261 | 144 | 320 | 962 | queries 41%, loop 16%, other programs 12%, JVM 6% | 13% | 1% | 12% |  | more work 51%, waiting for others 43% |
+| Network to region | 82 | 456 | 618 | 692 | queries 14%, loop 10%, other programs 9% | 9% | 1% | 9% | slower senders 39%, pacing and queues 5% | waiting for others 74%, more work 11% |
+| Region stage | 82 | 511 | 651 | 894 | queries 59%, loop 9%, other programs 8%, JVM 4% | 9% | 1% | 10% |  | waiting for others 61%, more work 36% |
+| Network to global | 17 | 800 | 954 | 981 | queries 19%, loop 13%, other programs 13% | 12% | 1% | 12% | slower senders 17%, pacing and queues 7%, distance 4% | more work 36%, waiting for pacing and queues 32%, waiting for others 32% |
+| Global stage | 17 | 874 | 1,037 | 1,122 | queries 53%, loop 11%, other programs 11%, JVM 4% | 10% | 1% | 11% |  | more work 49%, waiting for others 46% |
+| Network to final | 19 | 1,097 | 1,162 | 1,193 | loop 11%, other programs 9%, queries 5% | 8% | 1% | 8% | slower senders 35%, distance 14%, pacing and queues 6% | slower machine 42%, more work 24%, waiting for distance 17%, waiting for pacing and queues 15% |
+| Final stage | 19 | 1,102 | 1,168 | 1,204 | queries 33%, loop 26%, other programs 7%, JVM 5% | 12% | 1% | 11% | other input 5% | waiting for others 100% |
+| Network to console nodes | 63 | 1,100 | 1,164 | 1,208 | loop 13%, other programs 10%, queries 8% | 10% | 2% | 7% | pacing and queues 35%, slower senders 11% | waiting for others 38%, more work 38%, waiting for pacing and queues 25% |
+| Written to consoles | 63 | 1,101 | 1,164 | 1,208 | loop 54%, queries 10%, other programs 10%, JVM 3% | 12% | 2% | 6% |  | waiting for others 100% |
+| At consoles | 98 | 1,102 | 1,178 | 1,200 |  |  |  |  |  |  |
+
+### What stands in the way now
+
+- **Every window waits for the slowest of 130 trios, and these machines are uneven.** The median one was 45% busy, but in run 2 the hosts withheld 30 to 49% from 35 of them, for minutes. A trio bears one such member, and not two. Nothing takes a seat from a member that only limps.
+- **Stages still fill weak machines.** The slowest calm windows began at two small trios whose members also ran later stages. `q1` is slower than in the second table, 1,200 ms against 973. Its global slices were now all in North America, and its regions' frames took 209 ms beyond the distance.
+- **One member on a starved link holds its site's windows for up to 3.5 s.** The logs show one or two probes in their failover time. We did not trace why they stay with it.
+- **`grace`**, as before: three windows in four wait 500 ms for some probe.
+- **The lab.** A few of its 66 load machines stall for a second, and which ones changes between runs.
+
+We did not run `target.yaml`, since this had not held.
