@@ -76,6 +76,8 @@ which takes under a second. So it reads the nodes' logs, and strikes just as one
 | `7 switch expired site standby` | a832dfbd | 4,587 | Tables whose input had expired, a site cut off, and two standbys killed |
 | `8 rolling switch site command` | a832dfbd | 6,373 | A site was cut off throughout, and the command was killed six times. |
 | `9 switch edge placer nodes disk` | fcb4d959 | 2,866 | The placer and a node were killed, a site was cut off at the commit, and a disk was emptied. |
+| `10 switch nodes standby changes` | 0ee39883 | Stopped unjudged | A query changed every 25 s, and a standby's check took 38 s, so the switch never came. The manual says to change none, but the command says only "No progress". |
+| `10 switch nodes standby` | 0ee39883 | 2,026 | A node was killed, and a standby as it took over. |
 
 No window was wrong, missing or repeated, and no row or change was lost. Three runs exited with 1, by faults of the script:
 
@@ -106,6 +108,8 @@ Those probes have leases of 10 s. So at 9cf56f48, `shipped-senders.py` took agen
 | `shared-connections.py` | 255be677 | 12,892 windows are right at 18 consoles. A quick one never waited a second for a status. |
 | `used-upgrade.py`, from 0.6 | 255be677 | It failed on three tables over sums, since it still wanted a suspended site's rows to be gone. It now demands that site's rows up to some window. All else held. |
 | The same, with `early` | 9cf56f48, 9106f4a2 | Both held. In the first, tables by region lacked the returned site's rows, and said so. Since c3114b09 they have them. |
+| `shipped-senders.py 2 16` | 2f1b8bca | None of 60,786 rows was late, lost or doubled through 16 faults, with slow disks, floods and a short CPU. |
+| `ledger.py 31 200`, with seven kinds of fault | 0ee39883 | Six queries and their standby feeds were right through ten faults, an empty and an old disk among them. |
 
 ## Not reached
 
