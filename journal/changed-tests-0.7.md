@@ -103,7 +103,7 @@ Another second reader (a model) read the changes from a8312d63 to d0e2ae5e, with
 | `HeadsUpTest` and its campaign allow 5 s, and not 5.5. The closing model's `misleads` looks both ways. A test of `ClosingAcrossRestartsTest` is no longer expected to fail. | Stricter |
 | `.ci/run` tests the simulator in a copy of the tree. | Yes. One pattern includes there and excludes here, so each class runs in one of the two, and the script waits for both. The lint still covers every module. |
 | `RoutineOutageTest`'s storms went from 10 sites to 7, on the same seeds. | It is another workload, in a test that is new in 0.7. Some regions now have one site, and so go whole. [Its journal](routine-outages.md#what-stays-flat) has 160 storms that passed at 10. |
-| `come-and-go.yaml` has 20,000 rows a second, and not 30,000. | It had no faults before, so nothing was eased. No run of it is recorded. |
+| `come-and-go.yaml` has 20,000 rows a second, and not 30,000. | It had no faults before, so nothing was eased. |
 | Two planted bugs were moved to the new code. | Yes, they are the same bugs. |
 
 No new test lacks an assertion. Most of `EpochTest`'s are in its rig.
