@@ -92,5 +92,5 @@ Ninety seconds into a start of 180 nodes, each had spent 7.4 CPU-seconds in the 
 A node compiles about 10,300 methods quickly and optimises 2,450 before it is ready. In the run of `come-and-go.yaml`, nodes were warm after 74 to 85 s, but the first catalog came only after 106 to 121. That gap is not traced.
 
 About half of the quick compiler's time is the JVM scanning its queue, which reaches 5,400 methods. `WarmUp` is meant to keep it short, but it goes by the time of finished compilations, so a compiler that waits for a core seems idle.
-We tried going by whether the kernel shows a compiler as runnable. The queue's peak halved, but a node's own start initialises most of the classes, and no pacing holds those back. Six nodes on a crowded machine then took 15.0 and 12.8 CPU-seconds each, against 10.5 and 14.1.
+We [tried](../experiments/warm-up-by-run-state.patch) going by whether the kernel shows a compiler as runnable. The queue's peak halved, but a node's own start initialises most of the classes, and no pacing holds those back. Six nodes on a crowded machine then took 15.0 and 12.8 CPU-seconds each, against 10.5 and 14.1.
 So it was not kept, and **a start is no cheaper**. What is left to try is a training that finds fewer methods hot.
