@@ -2,13 +2,14 @@ package dev.braid.client;
 
 import static dev.braid.client.MockSite.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,22 +60,21 @@ class BacklogTest {
 
     @Test
     void anEndThatIsBeingRetriedMakesWayForTheNextRun() throws Exception {
-        try (var writer = site.writer(spool);
-                var helper = Executors.newVirtualThreadPerTaskExecutor()) {
-            site.saves = batch -> !batch.last();
+        try (var writer = site.writer(spool)) {
+            // The end's first attempt is refused only once the next run has begun, so no other can be on its way then.
+            // The site takes any later one, well before that run's start.
+            var end = new CompletableFuture<Batch>();
+            site.saves = batch -> {
+                if (!batch.last() || !end.complete(batch))
+                    return batch.last()
+                            || !end.isDone()
+                            || refusalsFrom(end.join().until()) >= 8;
+                assertThatNoException().isThrownBy(() -> site.await(() -> refusalsFrom(batch.until()) >= 1));
+                return false;
+            };
             writer.pause();
-            site.await(() -> !site.refused.isEmpty());
-            long endedAt = site.refused.getFirst().until();
-
-            site.saves = _ -> false;
-            var resumed = helper.submit(() -> {
-                writer.resume();
-                return true;
-            });
-            // One attempt may have been on its way. The site takes any later one, well before the next run's start.
-            site.await(() -> refusalsFrom(endedAt) >= 2);
-            site.saves = batch -> batch.last() || refusalsFrom(endedAt) >= 8;
-            resumed.get();
+            long endedAt = end.get().until();
+            writer.resume();
             site.await(() -> site.saved.stream().anyMatch(Batch::last));
             assertThat(site.saved.stream().takeWhile(batch -> !batch.last()))
                     .anyMatch(batch -> batch.from() >= endedAt);
