@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -29,6 +30,14 @@ class ProbeHabitsTest {
         long first = Long.getLong("ingest.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("ingest.seeds", 200))
                 .mapToObj(seed -> DynamicTest.dynamicTest("habits, seed " + seed, () -> run(seed)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> norBesideSlowClocksOrOnANarrowUplink() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 30))
+                .mapToObj(seed -> DynamicTest.dynamicTest(
+                        "odd habits, seed " + seed, () -> run(seed, ProbeHabitsTest::addOddProbes)));
     }
 
     @Test
@@ -195,6 +204,33 @@ class ProbeHabitsTest {
     }
 
     static void run(long seed) {
+        run(seed, (_, _) -> {});
+    }
+
+    /** Of these, only one whose clock is off by over half a grace may be late. */
+    private static void addOddProbes(TestSite site, SplittableRandom random) {
+        for (Probe probe : site.probes) if (random.nextInt(4) == 0) probe.clockMillis = random.nextLong(-250, 250);
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            Probe narrow = site.addProbe(random.nextInt(3), false);
+            narrow.batchMillis = BATCH_MILLIS[random.nextInt(1, 4)];
+            narrow.lanes = 1;
+            narrow.queueMillis = random.nextLong(narrow.batchMillis / 3, narrow.batchMillis * 2 / 3);
+            narrow.hedgeMillis = random.nextLong(50, 2900);
+            switch (random.nextInt(3)) {
+                case 0 -> narrow.declare((int) narrow.hedgeMillis);
+                case 1 -> narrow.sendHeadsUps((int) narrow.hedgeMillis);
+                default -> {}
+            }
+        }
+        for (int left = random.nextInt(1, 4); left > 0; left--) {
+            Probe slow = site.addProbe(random.nextInt(3), false);
+            pickHabits(slow, random);
+            slow.clockMillis = -random.nextLong(250, random.nextBoolean() ? 2500 : 20_000);
+            slow.atFault = true;
+        }
+    }
+
+    private static void run(long seed, BiConsumer<TestSite, SplittableRandom> addOthers) {
         var site = new TestSite(seed).start();
         SplittableRandom random = site.world.forkRandom();
         boolean inStep = random.nextBoolean();
@@ -206,6 +242,7 @@ class ProbeHabitsTest {
             // One that waits 3 s at a time can't keep up if it keeps going back to a failed node.
             if (!naive) pickHabits(probe, random);
         }
+        addOthers.accept(site, random);
         int member = random.nextInt(3), way = random.nextInt(WAYS);
         long length = random.nextLong(random.nextBoolean() ? 1500 : 25_000);
         site.run(3000 + random.nextLong(12_000));
@@ -215,7 +252,7 @@ class ProbeHabitsTest {
         site.machine(member).start().resume();
         site.run(6000);
         for (Probe probe : site.probes)
-            assertThat(probe.lateWindows())
+            if (!probe.atFault) assertThat(probe.lateWindows())
                     .as(
                             "%s of %d, batches of %d ms: way %d at member %d for %d ms, in window %d",
                             probe.name, site.probes.size(), probe.batchMillis, way, member, length, window)
