@@ -41,7 +41,6 @@ import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -121,7 +120,7 @@ public final class ControlPlane implements Control {
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
         Releases releases = platform.host().releases();
-        succession = new Succession(loop, channel, store, releases, this::mergedParts, this::reportSoon);
+        succession = new Succession(loop, channel, store, releases, this::handOver, this::reportSoon);
         reportBuilder = new ReportBuilder(
                 platform, self, routes, ingest, replicas, results, witness, succession, this::warnings);
         reporter = new Reporter(loop, channel, reportBuilder);
@@ -277,10 +276,12 @@ public final class ControlPlane implements Control {
         succession.heardOf(release, protocol);
     }
 
-    private Set<String> mergedParts() {
-        var merged = new TreeSet<>(parts.ingest().wholeShards());
-        if (catalogAcceptor.remembersAll()) merged.add(CatalogAcceptor.PART);
-        return merged;
+    private void handOver() {
+        parts.ingest().handOver(logs -> {
+            var merged = new TreeSet<>(logs);
+            if (catalogAcceptor.remembersAll()) merged.add(CatalogAcceptor.PART);
+            parts.releases().handOver(merged);
+        });
     }
 
     private void reportSoon() {

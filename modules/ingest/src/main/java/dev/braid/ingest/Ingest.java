@@ -162,9 +162,12 @@ public interface Ingest extends IngestCondition {
         synced.run();
     }
 
-    /** Those whose logs here lack nothing that this node has promised. See {@link dev.braid.platform.Releases#handOver}. */
-    default List<String> wholeShards() {
-        return List.of();
+    /**
+     * Gives the action a line for each log here that lacks nothing which this node has promised, and promises no more while it runs. See
+     * {@link dev.braid.platform.Releases#handOver}.
+     */
+    default void handOver(Consumer<List<String>> action) {
+        action.accept(List.of());
     }
 
     /** An operator's command: the trios here whose disks lack sealed windows give up their past. Replies with their names. */

@@ -77,7 +77,8 @@ final class LocalShard {
             loop.members.put(name, started);
             if (loop.isNodesOwn()) started.sealed.watch(changed);
             else started.afterEachPass(() -> publish(changed));
-            if (loop.inherited.remove(name) && trio.heir() == null) started.recovering.recovery.startAsSuccessor();
+            if (loop.common.syncedEnds().follow(started.store) && trio.heir() == null)
+                started.recovering.recovery.startAsSuccessor();
             started.start();
         });
     }

@@ -5,15 +5,14 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.store.FormerLogs;
+import dev.braid.ingest.store.SyncedEnds;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Mailbox;
 import dev.braid.platform.Platform;
 import dev.braid.wire.WireReader;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +40,7 @@ final class ShardLoop {
             NodeId self,
             long machine,
             LogBudget budget,
+            SyncedEnds syncedEnds,
             AtomicLong cluster,
             AtomicBoolean doubtsCatalog,
             Consumer<Consumer<Boolean>> catalogCheck) {}
@@ -57,9 +57,6 @@ final class ShardLoop {
     final FormerLogs formerLogs;
     final Map<String, TrioMember> members = new HashMap<>();
 
-    /** The shards that were whole in the process before this one, and have yet to start in this. */
-    final Set<String> inherited;
-
     private final Ways ways;
 
     /** @param outsiders serves the requests that don't come from a shard's peers */
@@ -71,7 +68,6 @@ final class ShardLoop {
             Ways ways,
             Calls.Server outsiders) {
         this.platform = platform;
-        inherited = new HashSet<>(platform.host().releases().inherited());
         this.common = common;
         self = common.self;
         this.messenger = messenger;

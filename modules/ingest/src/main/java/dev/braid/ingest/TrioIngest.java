@@ -17,6 +17,7 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
+import dev.braid.ingest.store.SyncedEnds;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Beat;
 import dev.braid.platform.Disk;
@@ -100,6 +101,7 @@ public final class TrioIngest implements Ingest {
                 self,
                 platform.host().hardware().machine(),
                 budget,
+                new SyncedEnds(platform.host().releases().inherited()),
                 new AtomicLong(),
                 new AtomicBoolean(),
                 reply -> catalogCheck.accept(reply));
@@ -165,14 +167,15 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public List<String> wholeShards() {
-        return seats.values().stream()
+    public void handOver(Consumer<List<String>> action) {
+        List<String> whole = seats.values().stream()
                 .filter(seat -> seat.trio().heir() == null)
                 .flatMap(seat -> seat.shards().stream())
                 .filter(shard -> shard.state().standing().ready()
                         && shard.state().standing().whole())
                 .map(shard -> shard.name)
                 .toList();
+        ownLoop.common.syncedEnds().handOver(whole, action);
     }
 
     @Override

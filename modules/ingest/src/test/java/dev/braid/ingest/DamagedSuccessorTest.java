@@ -16,7 +16,9 @@ class DamagedSuccessorTest {
     enum Damage {
         NONE,
         BYTE,
-        TAIL
+        TAIL,
+        /** From the end of an earlier record on, which leaves no trace. */
+        WHOLE_RECORDS
     }
 
     private static final String SOURCE = "acknowledged";
@@ -25,15 +27,27 @@ class DamagedSuccessorTest {
 
     /** Unless the log has grown since, the damage looks like a torn write. */
     @ParameterizedTest
-    @CsvSource({"0,NONE", "0,BYTE", "0,TAIL", "2000,NONE", "2000,BYTE", "2000,TAIL"})
+    @CsvSource({
+        "0,NONE",
+        "0,BYTE",
+        "0,TAIL",
+        "0,WHOLE_RECORDS",
+        "2000,NONE",
+        "2000,BYTE",
+        "2000,TAIL",
+        "2000,WHOLE_RECORDS"
+    })
     void onlyAnIntactLogGoesOnWithoutThatPeer(long laterMillis, Damage damage) {
         site.runToPhase(100).isolate(2);
         long from = site.world.millis() + 3000, window = Windows.of(from);
         Batch batch = TestSite.batch(SOURCE, from, from + 100, true, 1);
+        SortedMap<String, byte[]> earlier = site.machine(0).disk().copy();
         assertThat(SavingTest.late(site.save(0, batch))).isEmpty();
         site.run(laterMillis).machine(1).pause();
         site.handOver(0);
-        if (damage != Damage.NONE) damage(site.machine(0).disk(), damage == Damage.TAIL);
+        if (damage == Damage.WHOLE_RECORDS)
+            zeroWhatFollows(earlier, site.machine(0).disk());
+        else if (damage != Damage.NONE) damage(site.machine(0).disk(), damage == Damage.TAIL);
         // Until all that was on its way to the third has been dropped.
         site.wires.lossShare = 1;
         site.run(3500).heal();
@@ -46,6 +60,12 @@ class DamagedSuccessorTest {
         assertThat(site.run(5000).windows().get(window).batches()).containsExactly(batch.digest());
         for (int node = 0; node < 3; node++)
             assertThat(site.export(node, window, window)).hasSize(1);
+    }
+
+    private static void zeroWhatFollows(SortedMap<String, byte[]> earlier, VirtualDisk disk) {
+        SortedMap<String, byte[]> files = disk.copy();
+        files.replaceAll((name, file) -> Arrays.copyOf(earlier.getOrDefault(name, new byte[0]), file.length));
+        disk.restore(files);
     }
 
     private static void damage(VirtualDisk disk, boolean losesTheTail) {

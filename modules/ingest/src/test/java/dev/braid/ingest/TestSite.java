@@ -265,7 +265,7 @@ final class TestSite {
 
     void handOver(int node) {
         Machine machine = machine(node);
-        machine.run(() -> machine.releases.handOver(Set.copyOf(ingest(node).wholeShards())));
+        machine.run(() -> ingest(node).handOver(logs -> machine.releases.handOver(Set.copyOf(logs))));
     }
 
     void publish() {

@@ -13,8 +13,6 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Formats;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +37,7 @@ public final class Succession {
     private final Loop loop;
     private final CatalogStore store;
     private final Releases releases;
-    private final Supplier<Set<String>> merged;
+    private final Runnable handOver;
     private final Runnable changed;
     private @Nullable String ordered;
     private long orderedNanos;
@@ -51,18 +49,18 @@ public final class Succession {
     private @Nullable Warning blocked;
     private Loop.@Nullable Timer look;
 
-    /** @param merged see {@link Releases#handOver} */
+    /** @param handOver calls {@link Releases#handOver} */
     public Succession(
             Loop loop,
             ControlChannel channel,
             CatalogStore store,
             Releases releases,
-            Supplier<Set<String>> merged,
+            Runnable handOver,
             Runnable changed) {
         this.loop = loop;
         this.store = store;
         this.releases = releases;
-        this.merged = merged;
+        this.handOver = handOver;
         this.changed = changed;
         channel.on(
                 MessageKind.PREPARE_RELEASE,
@@ -180,6 +178,6 @@ public final class Succession {
         LOG.info("Handing over to Braid {}", Objects.requireNonNull(standby).version());
         // It returns if the standby has just died.
         look = loop.schedule(LOOK_NANOS, this::step);
-        releases.handOver(merged.get());
+        handOver.run();
     }
 }

@@ -7,6 +7,7 @@ import dev.braid.platform.Platform;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class Log {
     private Commit writing = new Commit();
 
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private Consumer<Segment> syncListener = _ -> {};
     private Segment active;
     private int allocated;
     private int lastCommitBytes;
@@ -187,10 +189,11 @@ public final class Log {
             syncTime.record(tookNanos);
             syncNanos = Math.min(tookNanos, lastSyncNanos);
             lastSyncNanos = tookNanos;
+            written.syncedEnd = end;
+            syncListener.accept(written);
             syncing = false;
             synced = ticket;
             syncs++;
-            written.syncedEnd = end;
             if (rolled) written.finish();
             while (!waiters.isEmpty() && reached(waiters.peek().ticket))
                 waiters.remove().task.run();
@@ -207,6 +210,11 @@ public final class Log {
     /** How much waits in memory for the disk. */
     public int unsyncedBytes() {
         return unwritten.size() + writing.size();
+    }
+
+    /** The listener runs before anything counts on the sync. */
+    void onEachSync(Consumer<Segment> listener) {
+        syncListener = listener;
     }
 
     /** Begins a new segment at the next commit, so that this one can expire. */

@@ -85,10 +85,6 @@ final class Segment {
     int entries;
     int indexBytes;
     int damagedSpans;
-
-    /** Whether the start found a gap, or bytes after the last record. Either may have been a record. */
-    boolean isFlawed;
-
     boolean finished;
     boolean isDeleted;
 
@@ -310,7 +306,6 @@ final class Segment {
                 case INDEX, FOOTER, BORROWERS_FOOTER, MARKED_FOOTER -> syncedEnd[0] = position;
             }
         });
-        isFlawed = !gaps.isEmpty() || records().bytes(records().skipZeros(end), RecordFile.HEADER_BYTES) != null;
         while (damagedSpans < gaps.size() && gaps.get(damagedSpans) < syncedEnd[0]) damagedSpans++;
         if (damagedSpans < gaps.size()) {
             end = gaps.get(damagedSpans);

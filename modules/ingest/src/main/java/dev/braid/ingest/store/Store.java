@@ -179,7 +179,16 @@ public final class Store {
         return wasOverwritten;
     }
 
-    /** Whether this run has seen any sign that records are gone. A torn write is one, since damage at the tail looks the same. */
+    /** Whether the start found the log to go at least this far. Only a footer shows that an earlier segment has its tail. */
+    boolean reaches(long salt, int position) {
+        for (Segment segment : segments) {
+            if (segment.salt == salt) return segment.end >= position;
+            if (!segment.finished) return false;
+        }
+        return false;
+    }
+
+    /** Whether this run has seen any sign that records are gone from before the log's end. */
     public boolean mayHaveLostRecords() {
         return isFlawed || lostEntries || wasOverwritten;
     }
@@ -606,7 +615,7 @@ public final class Store {
         fence = fence.max(segment.fence);
         if (!segment.catalogMark.equals(CatalogMark.NONE)) catalogMark = segment.catalogMark;
         damage.add(segment.damagedSpans);
-        isFlawed |= segment.isFlawed;
+        isFlawed |= segment.damagedSpans > 0;
         index.adopt(segment);
         if (segment.finished || segment.number == segments.getLast().number) return;
         unsyncedAtStart++;
