@@ -57,6 +57,23 @@ class ProbeHabitsTest {
     }
 
     @Test
+    void itsHeadsUpIsInTimeThoughItsClockIsSlowByHalfAGrace() {
+        for (long slowMillis = 50; slowMillis <= 250; slowMillis += 50)
+            for (long phase = 50; phase < 1000; phase += 300) {
+                TestSite site = new TestSite(phase).start().run(1000);
+                site.addProbes(9, false);
+                Probe probe = site.addProbe(0, false).sendHeadsUps(500);
+                probe.batchMillis = 1000;
+                probe.phaseMillis = phase;
+                probe.clockMillis = -slowMillis;
+                site.run(12_000).machine(0).pause();
+                assertThat(site.run(3000).probes.getLast().lateWindows())
+                        .as("%d ms slow, at %d", slowMillis, phase)
+                        .isEmpty();
+            }
+    }
+
+    @Test
     void aNodesOnlyFrequentSenderIsWaitedForThroughACutOfAnyLength() {
         for (long length = 150; length < 1200; length += 35)
             for (long phase = 50; phase < 1000; phase += 100) {
@@ -252,11 +269,20 @@ class ProbeHabitsTest {
         site.machine(member).start().resume();
         site.run(6000);
         for (Probe probe : site.probes)
-            if (!probe.atFault) assertThat(probe.lateWindows())
-                    .as(
-                            "%s of %d, batches of %d ms: way %d at member %d for %d ms, in window %d",
-                            probe.name, site.probes.size(), probe.batchMillis, way, member, length, window)
-                    .isEmpty();
+            if (!probe.atFault)
+                assertThat(probe.lateWindows())
+                        .as(
+                                "%s of %d, batches of %d ms, clock %d, failover %d: way %d at member %d for %d ms, in window %d",
+                                probe.name,
+                                site.probes.size(),
+                                probe.batchMillis,
+                                probe.clockMillis,
+                                probe.failoverMillis,
+                                way,
+                                member,
+                                length,
+                                window)
+                        .isEmpty();
         Promises.check(site);
     }
 

@@ -39,6 +39,11 @@ final class Budget {
         return behindMillis > mostBehindMillis || farBehindMillis > mostFarBehindMillis;
     }
 
+    /** That of its last batch in order. */
+    long lagMillis() {
+        return lagMillis;
+    }
+
     long spentAt() {
         return spentAt;
     }

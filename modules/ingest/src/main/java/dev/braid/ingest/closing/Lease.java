@@ -12,6 +12,9 @@ final class Lease {
     /** Longer than a request waits at a member. */
     private static final long SHORTENING_MILLIS = 5000;
 
+    /** A heads-up is sent 100 ms after its batch, and needs time to arrive. */
+    private static final long HEADS_UP_MILLIS = 150;
+
     /** How much longer this member waits, and under which rule. */
     record Remainder(long millis, Rule rule) {}
 
@@ -84,14 +87,23 @@ final class Lease {
 
     /** When a window begins to wait for the batch that follows some progress, on the site's clock. */
     long startMillis(long window, long progress) {
-        long dueMillis = Math.min(progress, Windows.endMillis(window)) + source.spans.expectedMillis();
-        return Math.max(Windows.endMillis(window), dueMillis - source.stream.graceMillis() / 2);
+        return Math.max(Windows.endMillis(window), dueMillis(window, progress) - source.stream.graceMillis() / 2);
+    }
+
+    private long dueMillis(long window, long progress) {
+        return Math.min(progress, Windows.endMillis(window)) + source.spans.expectedMillis();
+    }
+
+    /** The lease must last until a heads-up can have come, by a clock that may be slow by half a grace. */
+    private long leastStartMillis(long window, long progress) {
+        long slowMillis = Math.min(source.budget.lagMillis(), source.stream.graceMillis() / 2);
+        return dueMillis(window, progress) + slowMillis + HEADS_UP_MILLIS - millis();
     }
 
     Remainder remainder(long window, long nowMillis) {
         long now = availability.nowAt(), throughAt = availability.throughAt(), grace = source.stream.graceMillis();
         long progress = source.newestUntil == 0 ? Windows.startMillis(window) : source.progress(window);
-        long startAt = now - nowMillis + startMillis(window, progress);
+        long startAt = now - nowMillis + Math.max(startMillis(window, progress), leastStartMillis(window, progress));
         // Short waits start again after any doubt. The long one would then never end at a site with many false alarms.
         long shortStartAt = Math.max(startAt, availability.doubtedAt());
         if (source.budget.isSpent())
