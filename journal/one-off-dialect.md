@@ -21,7 +21,28 @@ PostgreSQL gives a quotient a number of places that depends on the values. As a 
 So a numeric whose values share a scale is a `DECIMAL(38, s)`, and any other is text, with arithmetic in Java. That text is summed natively in three parts, so its sums still run at the sites.
 
 A call into Java took about 0.8 µs a row with text and 0.2 µs with doubles, against 5 ns for the engine's own product, on a busy machine. So floats stay native, and the `floor(extract(epoch …) / N)` of every Grafana panel has a native path.
-Addresses stay text, so an equality still skips files, but their order and containment call Java for each row. That is slower than ordering text was. In `HistorySpeed`, on four busy cores, the top 20 of 52 million rows took 21 to 41 s with a prefix among its keys, and about 0.7 s without. That is still open.
+Addresses stay text, so an equality still skips files, but their order and containment call Java.
+
+## The order of addresses
+
+That call made the top 20 of `HistorySpeed`'s 52 million rows take 21 to 41 s, if a prefix so much as broke ties. DuckDB computes every key of an order for every row, and its filter from the rows so far only skips whole groups.
+These are CPU-seconds for a sixth of those rows, on a busy machine, with the engine's JVM options.
+
+| Option | CPU | Verdict |
+| --- | --- | --- |
+| Order the text, as 0.6 did | 0.18 | The floor, and not PostgreSQL's order |
+| Call Java for each row | 10.4, and that with the optimising compiler | The regression |
+| A key in SQL, for IPv4 alone | 1.7 to 2.0 | Splitting text is slow. |
+| `rank()` by the leading keys first | 2.8 | It sorts all rows. |
+| Find the twentieth leading key in a subquery, and filter by it | 0.13 | Not built. It reads a stream twice, and gains nothing if the address leads or the first key has few values. |
+| **Call Java once for each run of equal arguments** | 1.2 to 1.4 | Files are sorted by their keys, and runs are found in the vectors' slots. It also serves containment: 7.0 to 1.1. |
+| **And an IPv4 key of 12 bytes, no regular expression, one call to write a vector** | 0.75 to 0.9 | Chosen |
+| And read each text through its pointer | 0.8 to 0.9 | No gain here, and a fifth for numerics. Dropped, since it is unsafe. |
+| And the optimising compiler | 2.1 at first, then 0.5 | Every new engine would pay for it. |
+
+The 52 million rows now take 1.8 to 2.1 s, and 1.6 to 2.0 if the prefix leads. Rows in no order gain nothing. 4,000 drawn questions had no wrong answer.
+
+My first version left all but the first row of each run null, since the driver starts a vector with no valid rows. The top 20 came out the same, and only a count beside it showed that.
 
 ## Wrong guesses
 

@@ -65,6 +65,7 @@ public class HistorySpeed {
                     "SELECT epoch(window_time)::BIGINT AS t, region, score, lost FROM pings WHERE prefix = '10.?.7.0/24' ORDER BY ALL",
                     "SELECT epoch(date_trunc('day', window_time))::BIGINT, max(score) FROM pings WHERE prefix = '10.0.0.0/24' GROUP BY 1 ORDER BY 1",
                     "SELECT prefix, score, epoch(window_time)::BIGINT FROM pings ORDER BY score DESC, window_time, prefix LIMIT 20",
+                    "SELECT prefix, score, epoch(window_time)::BIGINT FROM pings WHERE score > 0 ORDER BY prefix, window_time, score LIMIT 20",
                     "SELECT prefix, sum(score) AS total FROM pings GROUP BY prefix ORDER BY total DESC, prefix LIMIT 20")) {
                 var millis = new ArrayList<Long>();
                 var asked = new LinkedHashMap<String, List<String>>();

@@ -8,14 +8,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
-import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
-import org.duckdb.DuckDBReadableVector;
-import org.duckdb.DuckDBWritableVector;
 import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
 
@@ -70,23 +66,9 @@ final class Database implements AutoCloseable {
             for (int i = 0; i < function.arity(); i++) builder.withParameter(String.class);
             builder.withName(name)
                     .withReturnType(String.class)
-                    .withVectorizedFunction((rows, results) -> call(function, rows, results))
+                    .withVectorizedFunction(new JavaCalls(function))
                     .register(connection);
         }
-    }
-
-    private static void call(JavaFunction function, DuckDBDataChunkReader rows, DuckDBWritableVector results) {
-        var columns = new DuckDBReadableVector[function.arity()];
-        Arrays.setAll(columns, rows::vector);
-        var arguments = new String[columns.length];
-        var texts = new String[(int) rows.rowCount()];
-        for (int row = 0; row < texts.length; row++) {
-            int given = 0;
-            for (; given < columns.length && !columns[given].isNull(row); given++)
-                arguments[given] = columns[given].getString(row);
-            if (given == columns.length) texts[row] = function.apply(arguments);
-        }
-        results.setStrings(0, texts);
     }
 
     /** Runs the statement whose {@link #progress} is the job's. */

@@ -2,23 +2,30 @@ package dev.braid.history.values;
 
 import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /** An {@code inet} or {@code cidr}: an address, with the length of its network. An IPv4 address in IPv6 form is read as IPv4. */
 public record Address(Net host, int length) {
     private static final int MAPPING_BITS = 96;
-    private static final Pattern LENGTH = Pattern.compile("0|[1-9][0-9]{0,2}");
+    private static final HexFormat HEX = HexFormat.of();
 
     public static Address read(String text) {
         int slash = text.indexOf('/');
         Net host = NetText.address(slash < 0 ? text : text.substring(0, slash));
-        if (slash >= 0 && !LENGTH.matcher(text.substring(slash + 1)).matches())
-            throw new IllegalArgumentException(text);
-        int length = slash < 0 ? host.length() : Integer.parseInt(text.substring(slash + 1));
+        int length = slash < 0 ? host.length() : lengthAfter(slash, text);
         Net unmapped = host.unmapped();
         return new Address(unmapped, 0).withLength(unmapped.equals(host) ? length : length - MAPPING_BITS);
+    }
+
+    private static int lengthAfter(int slash, String text) {
+        int digits = text.length() - slash - 1, length = 0;
+        boolean isPlain = digits == 1 || (digits > 1 && digits <= 3 && text.charAt(slash + 1) != '0');
+        for (int at = slash + 1; isPlain && at < text.length(); at++) {
+            isPlain = text.charAt(at) >= '0' && text.charAt(at) <= '9';
+            length = 10 * length + text.charAt(at) - '0';
+        }
+        if (!isPlain) throw new IllegalArgumentException(text);
+        return length;
     }
 
     Address withLength(int bits) {
@@ -54,17 +61,18 @@ public record Address(Net host, int length) {
                 + (plain.contains("/") ? plain.substring(plain.indexOf('/')) : "");
     }
 
-    /** Text that sorts as addresses do: by family, network, length, and then host. */
+    /** Text that sorts as addresses do: by family, network, length, and then host. One of IPv4 is short enough for the engine to hold inline. */
     String key() {
-        Net network = network().host;
-        return HexFormat.of()
-                .formatHex(ByteBuffer.allocate(34)
-                        .put((byte) (host.isV6() ? 6 : 4))
-                        .putLong(network.high())
-                        .putLong(network.low())
-                        .put((byte) length)
-                        .putLong(host.high())
-                        .putLong(host.low())
-                        .array());
+        Net network = host.truncate(length);
+        if (host.isV6())
+            return "z" + HEX.toHexDigits(network.high()) + HEX.toHexDigits(network.low())
+                    + HEX.toHexDigits((byte) length) + HEX.toHexDigits(host.high()) + HEX.toHexDigits(host.low());
+        long first = network.high() >>> 32 << 4 | length >>> 2, second = (length & 3L) << 32 | host.high() >>> 32;
+        var key = new char[12];
+        for (int i = 0; i < 6; i++) {
+            key[i] = (char) ('0' + (first >>> (30 - 6 * i) & 63));
+            key[i + 6] = (char) ('0' + (second >>> (30 - 6 * i) & 63));
+        }
+        return new String(key);
     }
 }
