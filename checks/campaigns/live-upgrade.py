@@ -5,7 +5,7 @@ HOME is what checks/upgrades/releases.py has installed. `rolling` takes a canary
 `nodes`, `placer`, `command` and `standby` are killed just as a node logs a step of the upgrade, or `all` nodes are, or the placer is `frozen`.
 `site` is cut off throughout, with `edge` from the moment of the commit, and with `split` the cut goes through two trios.
 With `away` a node is down throughout, and with `disk` one comes back empty afterwards. `changes` replaces queries meanwhile.
-With `expired`, the tables' first input has left the logs, and only the first site has consoles, since a cut may outlast the retention.
+With `expired`, the tables' first input has left the logs, and a console that was cut off may miss windows that are past the retention.
 No acknowledged row or change may be lost or late, every window must be right and come once, and every node must end on the release, after a restart too."""
 from rig import *
 from rig.asking import answer
@@ -19,7 +19,7 @@ SAME, NEXT, has = "9.0.1", "9.1.0", sys.argv.__contains__
 STEPS = ["is PREPARING", "is READY", "Handing over to", "takes over"]
 draw, names = random.Random(SEED), ["ams", "nyc", "fra", "chi", "tyo"][:SITES]
 first = {**WRITTEN, "waits": Query(draw), **{f"q{n}": Query(draw, [LEAVES]) for n in range(3)}}
-c = WideCluster({site: {"nodes": 3, "consoles": site == "ams" or not has("expired")} for site in names}, STREAM.replace("failover = '500 ms'", "retention = '1 d'") + VIEWS + "CREATE TABLE notes (k BIGINT, PRIMARY KEY (k));"
+c = WideCluster({site: 3 for site in names}, STREAM.replace("failover = '500 ms'", "retention = '1 d'") + VIEWS + "CREATE TABLE notes (k BIGINT, PRIMARY KEY (k));"
                 + "".join("CREATE " + query.text(name) for name, query in first.items()), heap="320m", **({"retention": "90s"} if has("expired") else {}))
 c.home = sys.argv[1]
 OWN = c.braid("--version").stdout.split()[1]
@@ -131,6 +131,8 @@ def cut_off(over=None):
     if over is None or await_step("cluster switches", over):
         site = draw.choice(names[1:])
         cut.extend([*draw.sample(c.at[site], 2), draw.choice(c.at["ams"])] if has("split") else c.at[site]), c.cut(cut), say("FAULT cut", *cut)
+        if has("expired"):
+            record.has_expired = lambda node, window, nodes=set(cut): node in nodes and window < this_window() - 90
 
 
 def change_queries():

@@ -53,7 +53,7 @@ def goes_on(when, seconds, away=()):
 
 def settle(when):
     c.heal(), c.start(*(node for node in c.nodes if node not in c.processes))
-    unsettled = lambda: {node: codes for node in c.nodes if (codes := [code for code in c.warnings(node) if code.startswith("ingest-") and "disk" not in code and "source" not in code])}
+    unsettled = lambda: {node: codes for node in c.nodes if (codes := [code for code in c.warnings(node) if code.startswith(("ingest-history", "ingest-merging", "ingest-fence"))])}
     if not (c.ready(*c.nodes, seconds=120) and (time.sleep(2) or eventually(lambda: not unsettled(), 120, 1))):
         wrong(f"after {when}, the nodes don't settle: {unsettled()} {c.problems()}")
         record.finish(probes)

@@ -11,7 +11,8 @@ FLAGS = ("partial", "left_out_sites", "missing_sources", "more_rows")
 class Recorder:
     def __init__(self, c, consoles=2, replays=True):
         self.c, self.consoles, self.is_over, self.tally = c, consoles, False, collections.Counter()
-        self.replays = replays
+        self.replays, self.expired = replays, collections.defaultdict(set)
+        self.has_expired = lambda node, window: False  # Whether a console may rightly get 410 for that window.
         self.versions = collections.defaultdict(list)  # The query, its first window, and the first window that an earlier try may have had.
         self.receipts, self.open, self.seen, self.ends, self.guesses, self.wrong, self.texts = {}, set(), {}, {}, {}, [], {}
 
@@ -64,17 +65,26 @@ class Recorder:
                 spawn(self.listen, random.choice(self.c.at[site]), name, first)
 
     def listen(self, node, name, first):
-        events = self.seen[name, node] = []
+        events, expired = self.seen.setdefault((name, node), []), self.expired[name, node]
+        wanted = lambda: max([first - 1, *expired, *(event[0] for event in events[-1:])]) + 1
+
+        def end(text):
+            oldest = json.loads(text).get("oldest_window", 0)
+            if oldest > wanted() and self.has_expired(node, oldest - 1):
+                expired.update(range(wanted(), oldest))
+            else:
+                self.ends[name, node] = text
+
         while (name, node) not in self.ends:
             try:
-                reply, kind = self.c.request(node, f"/v1/queries/{name}/windows?from={events[-1][0] + 1 if events else first}", timeout=20), None
+                reply, kind = self.c.request(node, f"/v1/queries/{name}/windows?from={wanted()}", timeout=20), None
                 if reply.status == 410:
-                    self.ends[name, node] = reply.read()
+                    end(reply.read())
                 for line in reply if reply.status == 200 else []:
                     if line.startswith(b"event:"):
                         kind = line[6:].strip()
                     elif line.startswith(b"data:") and line.endswith(b"\n") and kind == b"end":
-                        self.ends[name, node] = line
+                        end(line[5:])
                     elif line.startswith(b"data:") and line.endswith(b"\n") and kind == b"window":
                         text = re.sub(rb'"late": ?(true|false),', b"", line[5:], 1)
                         events.append((int(re.search(rb'"window": ?(\d+)', text)[1]), self.texts.setdefault(text, text), now()))
@@ -135,10 +145,13 @@ class Recorder:
         self.copies, delays = collections.defaultdict(dict), []
         for (name, node), events in self.seen.items():
             first = self.versions[name][0][1]
-            if [event[0] for event in events] != list(range(first, first + len(events))):
+            expired = self.expired[name, node]
+            self.tally["expired windows"] += len(expired)
+            if [event[0] for event in events] != [w for w in range(first, first + len(events) + len(expired)) if w not in expired]:
                 self.wrong.append(f"{name} at {node} has a gap or a repeat")
             for w, text, at in events:
                 delays += [at - 1000 * w - 1000] * (at < self.ended)
+                self.tally["copies compared"] += name in self.copies[w]
                 if (other := self.copies[w].setdefault(name, text)) != text:
                     self.wrong.append(f"consoles differ on {name} in {w}: {text[:300]} and {other[:300]}")
         self.tally["median delay"] = sorted(delays)[len(delays) // 2]
