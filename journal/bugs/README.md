@@ -105,6 +105,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [release-ignores-silent-probes](release-ignores-silent-probes.md) ([script](../../checks/regressions/late-rows/release-ignores-silent-probes.md))
 - [restart-during-outage-makes-backlog-late](restart-during-outage-makes-backlog-late.md)
 - [six-late-batches-of-seed-106](six-late-batches-of-seed-106.md)
+- slow-clock-is-late-before-its-heads-up ([script](../../checks/regressions/late-rows/slow-clock-is-late-before-its-heads-up.md))
 - [source-dropped-without-a-word](source-dropped-without-a-word.md)
 - [turn-taker-forgotten-beside-dead-node](turn-taker-forgotten-beside-dead-node.md) ([script](../../checks/regressions/late-rows/turn-taker-forgotten-beside-dead-node.md))
 - [turn-taking-probes-late-at-two-trios](turn-taking-probes-late-at-two-trios.md) ([script](../../checks/regressions/late-rows/turn-taking-probes-late-at-two-trios.md))
