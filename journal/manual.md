@@ -82,3 +82,12 @@ A no-break space in the cluster file got "expected a mapping", and now reads as 
 
 The manual had grown to 48,000 words, and operators had to read the pages on internals for priorities, stops and warnings. Those moved to their own pages. The internals kept each mechanism and its reason, and
 gained a worked example. Their tuned constants and rare branches went to the entries here that chose them, under headings such as "The rules, as built". The glossary kept only the terms that a user meets.
+
+## Release 0.7
+
+**The aim was a quarter fewer words than 0.6's 45,600. `docs/` has about 54,000.** The features of 0.7 added about 9,000. We read every page for facts that stand twice, and found few: the pages are long because they list limits.
+Reaching 34,000 would have meant dropping limits that still hold, or denser sentences, so we did neither. Operations and the runbook became numbered procedures at the same length, and the longest paragraphs became lists and tables.
+
+[`released-manual.py`](../checks/campaigns/released-manual.py) checks that 0.6's manual still works. At f3cc15f8, all of its 415 options and 56 calls existed, or were named in the changelog's steps.
+61 commands, scripts and questions from its pages succeeded on a cluster of each release, and the answers kept their 251 fields and the 27 documented metrics.
+Its one complaint was its own mistake: it had asked 0.6 for a page that is new, and missed the error's field in 0.7. It compares exit statuses and names, and not values.
