@@ -29,14 +29,14 @@ QUESTIONS = {"SELECT bit_xor(v) FROM s": xor(row["v"] for row in rows), "SELECT 
              "SELECT md5(string_agg(t, '' ORDER BY t)) FROM s": __import__("hashlib").md5("".join(row["t"] for row in in_order).encode()).hexdigest(),
              "SELECT bit_xor(v + r) FROM (SELECT v, row_number() OVER (ORDER BY t) AS r FROM s) x": xor(row["v"] + n + 1 for n, row in enumerate(in_order)),
              **{f"SELECT v FROM s WHERE t = '{row['t']}'": row["v"] for row in draw.sample(rows, 2)}}
-fault, engines_end = "none", False
+fault = "none"
 
 
 def is_answered(node, sql):
     during = fault
     status, got = ask(c, node, sql)
     tally[during, status] += 1
-    if status == 200 and [str(value) for row in got for value in row.values()] != [str(QUESTIONS[sql])] or status not in (0, 200, 429, 503) and not (status == 422 and "was killed" in got and engines_end):
+    if status == 200 and [str(value) for row in got for value in row.values()] != [str(QUESTIONS[sql])] or status not in (0, 200, 429, 503):
         wrong.append(f"in {during}, {node} answers {sql} with {status} {str(got)[:300]}"), say(wrong[-1])
     return status == 200
 
@@ -114,7 +114,6 @@ while time.time() < end:
     kinds = kinds or draw.sample([flicker, flicker_in_scratch, rot, cut, fill, end_engines, crash], 7)
     kind, node = kinds.pop(), draw.choice(c.nodes)
     say("FAULT", fault := kind.__name__, node)
-    engines_end = kind is end_engines
     kind(node)
     need(not c.exited(), f"{c.exited()} ended in {fault}: {c.log(node)[-1500:]}")
     settle()

@@ -178,8 +178,11 @@ public final class EngineProcess {
         int status = process.destroyForcibly().onExit().join().exitValue();
         if (killedFor instanceof Unanswered cause) return cause;
         return switch (status) {
-            case OUT_OF_MEMORY, KILLED ->
-                new Unanswered(Cause.TOO_COSTLY, "it ran out of memory or was killed; ask about less at a time");
+            case OUT_OF_MEMORY -> new Unanswered(Cause.TOO_COSTLY, "it ran out of memory; ask about less at a time");
+            case KILLED ->
+                new Unanswered(
+                        Cause.UNAVAILABLE,
+                        "the SQL engine was killed, as when the machine runs out of memory; ask again");
             default ->
                 new Unanswered(
                         Cause.UNAVAILABLE, "the SQL engine ended with status " + status + "; see the node's log");
