@@ -520,6 +520,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [read-results-stay-in-memory](read-results-stay-in-memory.md) ([script](../../checks/regressions/results/read-results-stay-in-memory.md))
 - [rollback-after-chain-undoes-nothing](rollback-after-chain-undoes-nothing.md) ([script](../../checks/regressions/tables/rollback-after-chain-undoes-nothing.md))
 - [serializable-transaction-loses-a-change](serializable-transaction-loses-a-change.md) ([script](../../checks/regressions/tables/serializable-transaction-loses-a-change.md))
+- database-has-two-names ([script](../../checks/regressions/history/database-has-two-names.md))
+- tools-cannot-list-columns ([script](../../checks/regressions/history/tools-cannot-list-columns.md))
 - tools-list-the-catalog ([script](../../checks/regressions/history/tools-list-the-catalog.md))
 - [transaction-takes-200-deletes](transaction-takes-200-deletes.md) ([script](../../checks/regressions/tables/transaction-takes-200-deletes.md))
 - [untyped-numbers-change-no-rows](untyped-numbers-change-no-rows.md) ([script](../../checks/regressions/tables/untyped-numbers-change-no-rows.md))

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """SQLAlchemy, psqlODBC and pgJDBC list tables, columns and keys, and read through a cursor. Each must get what PostgreSQL gives.
-It needs Debian's python3-sqlalchemy, python3-psycopg2, python3-pyodbc and odbc-postgresql. With --control they only run a SELECT."""
+It needs Debian's python3-sqlalchemy, python3-psycopg2, python3-pyodbc and odbc-postgresql. Under another Python it checks that one's SQLAlchemy, such as 2.
+With --control they only run a SELECT."""
 from rig.pgport import *
 
 try:

@@ -161,7 +161,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
             case INT2, INT4, INT8, NUMERIC -> out.writeNumber(text);
             case FLOAT8 -> out.writeNumber(Double.parseDouble(text));
             case TIMESTAMP, TIMESTAMPTZ -> out.writeNumber(Math.floorDiv(Long.parseLong(Texts.read(type, text)), 1000));
-            case TEXT, DATE, INTERVAL, INET, CIDR -> out.writeString(text);
+            case TEXT, TEXTS, DATE, INTERVAL, INET, CIDR -> out.writeString(text);
         }
     }
 }

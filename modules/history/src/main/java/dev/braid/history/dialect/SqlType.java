@@ -107,7 +107,7 @@ public record SqlType(ValueType kind, int scale) {
             case INT8 -> "BIGINT";
             case FLOAT8 -> "DOUBLE";
             case NUMERIC -> isFixed() ? "DECIMAL(38, " + scale + ")" : "VARCHAR";
-            case TEXT, INET, CIDR -> "VARCHAR";
+            case TEXT, TEXTS, INET, CIDR -> "VARCHAR";
             case DATE -> "DATE";
             case TIMESTAMP, TIMESTAMPTZ -> "TIMESTAMPTZ";
             case INTERVAL -> "INTERVAL";

@@ -43,7 +43,7 @@ record Value(
         String sql = plain == null
                 ? cast("NULL", type).sql
                 : switch (type.kind()) {
-                    case TEXT, INET, CIDR -> quoted(plain);
+                    case TEXT, TEXTS, INET, CIDR -> quoted(plain);
                     case DATE -> "(DATE '1970-01-01' + (" + plain + "))";
                     case TIMESTAMP, TIMESTAMPTZ -> "make_timestamptz(CAST(" + plain + " AS BIGINT))";
                     default -> cast(quoted(plain), type).sql;

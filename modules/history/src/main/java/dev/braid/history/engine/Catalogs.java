@@ -129,6 +129,7 @@ final class Catalogs {
                         + " not_null BOOLEAN, key_place SMALLINT)");
         if (!rows.isEmpty()) database.execute("INSERT INTO braid_columns VALUES " + String.join(", ", rows));
         database.execute(Stream.of(ValueType.values())
+                .filter(type -> type != ValueType.TEXTS)
                 .map(type -> "(" + type.oid + ", " + text(type.name().toLowerCase(Locale.ROOT)) + ", "
                         + text(type.sqlName) + ")")
                 .collect(joining(

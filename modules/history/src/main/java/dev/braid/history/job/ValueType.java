@@ -14,7 +14,9 @@ public enum ValueType {
     TIMESTAMPTZ(1184, "timestamp with time zone"),
     INTERVAL(1186, "interval"),
     INET(869, "inet"),
-    CIDR(650, "cidr");
+    CIDR(650, "cidr"),
+    /** Only a question about the catalog gives one. */
+    TEXTS(1009, "text[]");
 
     public final int oid;
     public final String sqlName;
@@ -36,6 +38,7 @@ public enum ValueType {
             case "TIMESTAMP" -> TIMESTAMP;
             case "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
             case "INTERVAL" -> INTERVAL;
+            case "VARCHAR[]" -> TEXTS;
             default -> type.startsWith("DECIMAL(") && type.endsWith(")") ? NUMERIC : TEXT;
         };
     }

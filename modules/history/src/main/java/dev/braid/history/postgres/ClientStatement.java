@@ -162,13 +162,17 @@ record ClientStatement(List<String> tokens) {
             } else if (spells(at, "json_build_object", "(") && words().contains("pg_sequence")) {
                 sql.append("json_object");
                 at++;
-            } else if (OBJECT_TYPES.contains(tokens.get(at))
+            } else if (OBJECT_TYPES.contains(tokens.get(at).toLowerCase(Locale.ROOT))
                     && (spells(at - 1, ":") || spells(at - 2, "pg_catalog") || spells(at - 2, "as"))) {
                 sql.append("text");
                 at++;
             } else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
                 sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
+            } else if (spells(at, "current_setting", "(") && words().contains("amname")) {
+                // SQLAlchemy names this setting by a parameter.
+                sql.append("pg_access_method_setting");
+                at++;
             } else {
                 String token = tokens.get(at++);
                 sql.append(parameterOf(token) == 0 ? token : "(" + arguments.get(parameterOf(token) - 1) + ")");

@@ -5,8 +5,10 @@ import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
 import dev.braid.history.values.Address;
+import dev.braid.history.values.ArrayText;
 import dev.braid.history.values.Interval;
 import dev.braid.history.values.Texts;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.InetAddress;
@@ -16,7 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.StringJoiner;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Values in the protocol's two forms, text and binary. */
@@ -63,6 +68,7 @@ final class Values {
                 ByteBuffer.allocate(8).putDouble(Double.parseDouble(text)).array();
             case NUMERIC -> numeric(new BigDecimal(text));
             case TEXT -> text.getBytes(StandardCharsets.UTF_8);
+            case TEXTS -> texts(ArrayText.items(text));
             case DATE ->
                 ByteBuffer.allocate(4)
                         .putInt(Math.toIntExact(Long.parseLong(Texts.read(type, text)) - EPOCH_DAYS))
@@ -100,14 +106,25 @@ final class Values {
         in.getInt(); // whether it has nulls
         if (in.getInt() != type.oid || dimensions > 1)
             throw new Unanswered(Cause.BAD_VALUE, "an array must have one dimension, and items of its own type");
-        var items = new StringJoiner(",", "{", "}");
+        var items = new ArrayList<@Nullable String>();
         // Its length is followed by its first index.
         for (long left = dimensions == 0 ? 0 : in.getLong() >> Integer.SIZE; left > 0; left--)
-            items.add(
-                    next(in) instanceof ByteBuffer item
-                            ? '"' + decode(type.oid, item).replaceAll("[\"\\\\]", "\\\\$0") + '"'
-                            : "NULL");
-        return items.toString();
+            items.add(next(in) instanceof ByteBuffer item ? decode(type.oid, item) : null);
+        return ArrayText.of(items.toArray());
+    }
+
+    /** Its dimensions, whether it may have nulls, its items' type, its length and its first index come before the items. */
+    private static byte[] texts(List<Optional<String>> items) {
+        var out = new ByteArrayOutputStream();
+        IntConsumer number =
+                each -> out.writeBytes(ByteBuffer.allocate(4).putInt(each).array());
+        IntStream.of(1, 1, ValueType.TEXT.oid, items.size(), 1).forEach(number);
+        for (Optional<String> item : items) {
+            byte[] bytes = item.orElse("").getBytes(StandardCharsets.UTF_8);
+            number.accept(item.isPresent() ? bytes.length : -1);
+            out.writeBytes(bytes);
+        }
+        return out.toByteArray();
     }
 
     /** Its family, length in bits, kind and size come before the address. */

@@ -2,10 +2,13 @@ package dev.braid.history.values;
 
 import dev.braid.history.job.Unanswered;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The text of an array with one dimension. */
 public final class ArrayText {
@@ -13,6 +16,12 @@ public final class ArrayText {
             "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
 
     private ArrayText() {}
+
+    public static String of(@Nullable Object[] items) {
+        return Arrays.stream(items)
+                .map(item -> item == null ? "NULL" : '"' + item.toString().replaceAll("[\"\\\\]", "\\\\$0") + '"')
+                .collect(Collectors.joining(",", "{", "}"));
+    }
 
     /** An empty one is NULL. */
     public static List<Optional<String>> items(String text) {

@@ -39,7 +39,7 @@ public final class Texts {
                 case INTERVAL -> Interval.read(bare).plain();
                 case INET -> Address.read(text).plain(false);
                 case CIDR -> Address.read(text).requireNetwork().plain(true);
-                case TEXT -> text;
+                case TEXT, TEXTS -> text;
             };
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException | MalformedException _) {
             throw new Unanswered(
@@ -52,7 +52,7 @@ public final class Texts {
     public static String write(ValueType type, String plain) {
         return switch (type) {
             case BOOL -> plain.substring(0, 1);
-            case INT2, INT4, INT8, NUMERIC, TEXT -> plain;
+            case INT2, INT4, INT8, NUMERIC, TEXT, TEXTS -> plain;
             case FLOAT8 -> ofFloat(floatOf(plain));
             case DATE -> Times.write(Math.multiplyExact(Long.parseLong(plain), Times.DAY), type);
             case TIMESTAMP, TIMESTAMPTZ -> Times.write(Long.parseLong(plain), type);

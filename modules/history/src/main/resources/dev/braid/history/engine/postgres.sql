@@ -22,7 +22,7 @@ FROM (FROM braid_columns UNION SELECT * REPLACE (-table_oid AS table_oid, key_pl
 
 CREATE TEMP VIEW pg_index AS
 SELECT -table_oid AS indexrelid, table_oid AS indrelid, list(place ORDER BY key_place) AS indkey, count(*)::SMALLINT AS indnatts,
-    indnatts AS indnkeyatts, list(0::SMALLINT) AS indoption, true AS indisprimary, true AS indisunique, true AS indisvalid,
+    indnatts AS indnkeyatts, list(0::SMALLINT) AS indoption, list(0::BIGINT) AS indclass, true AS indisprimary, true AS indisunique, true AS indisvalid,
     false AS indisclustered, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
 FROM braid_columns WHERE key_place > 0 GROUP BY table_oid;
 
@@ -43,17 +43,19 @@ SELECT 1::BIGINT AS oid, 'braid' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS
 
 CREATE TEMP TABLE pg_am (oid BIGINT, amname TEXT);
 CREATE TEMP TABLE pg_attrdef (adrelid BIGINT, adnum SMALLINT, adbin TEXT);
-CREATE TEMP TABLE pg_collation (oid BIGINT, collname TEXT);
+CREATE TEMP TABLE pg_collation (oid BIGINT, collname TEXT, collnamespace BIGINT);
 CREATE TEMP TABLE pg_description (objoid BIGINT, classoid TEXT, objsubid INTEGER, description TEXT);
 CREATE TEMP TABLE pg_enum (oid BIGINT, enumtypid BIGINT, enumsortorder FLOAT, enumlabel TEXT);
 CREATE TEMP TABLE pg_extension (oid BIGINT, extname TEXT, extversion TEXT);
 CREATE TEMP TABLE pg_inherits (inhrelid BIGINT, inhparent BIGINT, inhseqno INTEGER, inhdetachpending BOOLEAN);
+CREATE TEMP TABLE pg_opclass (oid BIGINT, opcname TEXT, opcdefault BOOLEAN);
 CREATE TEMP TABLE pg_policy (polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOLEAN, polroles BIGINT[], polqual TEXT, polwithcheck TEXT);
 CREATE TEMP TABLE pg_publication (oid BIGINT, pubname TEXT, puballtables BOOLEAN);
 CREATE TEMP TABLE pg_publication_rel (prpubid BIGINT, prrelid BIGINT);
 CREATE TEMP TABLE pg_roles (oid BIGINT, rolname TEXT);
 CREATE TEMP TABLE pg_sequence (seqrelid BIGINT, seqstart BIGINT, seqincrement BIGINT, seqmin BIGINT, seqmax BIGINT, seqcache BIGINT, seqcycle BOOLEAN);
 CREATE TEMP TABLE pg_statistic_ext (oid BIGINT, stxrelid BIGINT, stxnamespace BIGINT, stxname TEXT, stxkind TEXT[], stxstattarget INTEGER);
+CREATE TEMP TABLE pg_tablespace (oid BIGINT, spcname TEXT);
 
 CREATE TEMP MACRO to_regtype(wanted) AS (SELECT oid FROM braid_types WHERE wanted IN (typname, sql_name));
 CREATE TEMP MACRO pg_encoding_to_char(encoding) AS 'UTF8';
@@ -63,6 +65,8 @@ CREATE TEMP MACRO pg_table_size(oid) AS NULL::BIGINT;
 CREATE TEMP MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM braid_types WHERE oid = wanted);
 CREATE TEMP MACRO pg_table_is_visible(oid) AS true;
 CREATE TEMP MACRO pg_type_is_visible(oid) AS true;
+CREATE TEMP MACRO pg_collation_is_visible(oid) AS true;
+CREATE TEMP MACRO pg_get_indexdef(oid, place, pretty) AS NULL::TEXT;
 CREATE TEMP MACRO pg_is_other_temp_schema(oid) AS false;
 CREATE TEMP MACRO pg_advisory_unlock_all() AS NULL::TEXT;
 CREATE TEMP MACRO pg_get_userbyid(oid) AS 'braid';
@@ -73,6 +77,8 @@ CREATE TEMP MACRO pg_get_constraintdef(wanted, pretty := false) AS
 CREATE TEMP MACRO _pg_expandarray(items) AS unnest([{'x': item, 'n': n} FOR item, n IN items]);
 CREATE TEMP MACRO set_config(setting, new_value, is_local) AS
     if(setting = 'jit' AND new_value = 'off', 'off', error('write SET in place of set_config'));
+CREATE TEMP MACRO pg_access_method_setting(setting) AS
+    if(setting = 'default_table_access_method', 'heap', error('give current_setting a constant'));
 CREATE TEMP MACRO version() AS 'PostgreSQL 14.0 (Braid)';
 CREATE TEMP MACRO quote_ident(word) AS if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
 CREATE TEMP MACRO parse_ident(words) AS
