@@ -16,7 +16,7 @@ CREATE TABLE rules (
   name         VARCHAR,
   kind         VARCHAR NOT NULL,
   prefix       CIDR NOT NULL,
-  threshold    BIGINT,
+  threshold    DOUBLE,
   origin_as    BIGINT,
   places       BIGINT,     -- so many must see trouble in the same second; 1 if null
   seconds      BIGINT,     -- in so many of the last 10 seconds; 1 if null

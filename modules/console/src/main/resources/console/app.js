@@ -87,7 +87,7 @@ export class App {
 
   /** @param {Partial<Place>} changes */
   link(changes) {
-    return addressOf({ ...this.place, ...changes });
+    return addressOf({ ...this.place, ...('at' in changes && { late: '' }), ...changes });
   }
 
   /** @param {Partial<Place>} changes */

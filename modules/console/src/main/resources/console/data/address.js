@@ -11,6 +11,7 @@
  * @property {string} prefix the one whose charts are open
  * @property {string} past how many seconds the charts of the past cover, or 'all'
  * @property {string} site the one whose links are shown
+ * @property {string} late the query and window that came late to the page that made this link, and after how many ms
  * @property {number | undefined} at the window at which the page is paused
  */
 
@@ -28,6 +29,7 @@ export function readPlace() {
     prefix: text('prefix'),
     past: text('past'),
     site: text('site'),
+    late: text('late'),
     at: /^\d{1,11}$/.test(text('at')) ? Number(text('at')) : undefined,
   };
 }

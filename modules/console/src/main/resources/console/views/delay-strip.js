@@ -41,8 +41,23 @@ function mark(app, feed, window, chosen, past) {
   const { kind, words, delayMs } = describe(feed, window, app.cluster.now());
   return html`
     <a class="mark ${kind} ${chosen ? 'chosen' : ''}" data-window=${window} tabindex="-1"
-      href=${app.link({ ...past, at: window })} title="${clock(window)} UTC: ${words}"
+      href=${app.link({ ...past, ...placeAt(app, feed, window) })} title="${clock(window)} UTC: ${words}"
       style="--height: ${Math.round(100 * Math.min(1, delayMs / FULL_HEIGHT_MS))}%"></a>`;
+}
+
+/** Only a page that was open knows that a window came late, so a link takes that along.
+ * @param {App} app @param {Feed} feed @param {number} at @returns {Partial<Place>} */
+export function placeAt(app, feed, at) {
+  const delayMs = lateBy(app, feed, at);
+  return { at, late: delayMs === undefined ? '' : `${feed.query}-${at}-${delayMs}` };
+}
+
+/** Its delay if it came late, here or else to the page whose link this is. @param {App} app @param {Feed} feed @param {number} window */
+export function lateBy(app, feed, window) {
+  const arrival = feed.windows.arrivals.get(window);
+  if (arrival) return arrival.late ? Math.round(arrival.delayMs) : undefined;
+  const [, what, delayMs] = /^(.*)-(\d{1,9})$/.exec(app.place.late) ?? [];
+  return what === `${feed.query}-${window}` ? Number(delayMs) : undefined;
 }
 
 /** @param {Feed} feed @param {number} window @param {number} now */

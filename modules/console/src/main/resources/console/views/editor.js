@@ -13,7 +13,7 @@ import { isQuestion } from '../data/questions.js';
 import { html, live, nothing } from '../libraries.js';
 import { answerCard } from './answer.js';
 import { count, entered, plural, sentence } from './format.js';
-import { highlight, wordAt } from './sql-text.js';
+import { highlight, placeOfMistake, wordAt } from './sql-text.js';
 
 /** @import { App } from '../app.js' */
 /** @import { Explanation, Query, Stream } from '../data/replies.js' */
@@ -59,8 +59,11 @@ export function editorView(app) {
   const asks = isQuestion(sql);
   const allowed = asks || app.cluster.mayWriteQueries;
   if (allowed && !asks && sql !== scheduled) checkSoon(app, sql);
-  const current = verdict?.sql === sql ? verdict : undefined;
   if (asked?.sql !== sql) asked = undefined;
+  const question = asked && app.question(asked.sql, asked.turn);
+  /** @type {typeof verdict} */
+  const mistake = question?.error ? { sql, error: question.error, ...placeOfMistake(sql, question.error) } : undefined;
+  const current = mistake?.line ? mistake : verdict?.sql === sql ? verdict : undefined;
   const type = (/** @type {Event} */ event) => {
     setDraft(entered(event));
     app.redraw();
@@ -93,7 +96,7 @@ export function editorView(app) {
           </div>
           <p id="verdict" role="status" class="foot ${current?.error ? 'failure' : 'hint'}">${allowed && !asks && sql.trim() ? summary(current) : ''}</p>
         </section>
-        ${asked ? answerCard(app.question(asked.sql, asked.turn), () => show(app, undefined)) : nothing}
+        ${question ? answerCard(question, () => show(app, undefined)) : nothing}
         ${current?.queries?.map(plan)}
       </div>
     </div>`;

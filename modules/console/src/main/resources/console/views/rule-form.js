@@ -57,7 +57,7 @@ export function ruleForm(app, holdings, reload) {
   /** @param {string} label @param {keyof Rule} column @param {number} least @param {number} most */
   const number = (label, column, least, most) => html`
     <label>${label}
-      <input type="number" required min=${least} max=${most} value=${rule[column] ?? (least || '')}
+      <input type="number" required min=${least} max=${most} step=${column === 'threshold' ? 'any' : 1} value=${rule[column] ?? (least || '')}
         @input=${set(column, (text) => (text ? Number(text) : null))}></label>`;
   const submit = (/** @type {Event} */ event) => {
     event.preventDefault();

@@ -23,6 +23,21 @@ function kindOf(token) {
   return KEYWORDS.has(token.toLowerCase()) ? 'keyword' : '';
 }
 
+const LACKED_NAME =
+  /^there is no (?:column|window|.* named) (?:\w+\.)?(\w+)|^the column (\w+)|^one-off SQL lacks (\w+)\(/;
+
+/** Where a one-off question went wrong: at the place that its refusal gives, or at the first use of the name that it lacks.
+ * @param {string} sql @param {string} error @returns {{line?: number, column?: number}} */
+export function placeOfMistake(sql, error) {
+  const given = /^line (\d+), column (\d+): /.exec(error);
+  if (given) return { line: Number(given[1]), column: Number(given[2]) };
+  const name = LACKED_NAME.exec(error)?.slice(1).find(Boolean)?.toLowerCase();
+  const use = [...sql.matchAll(TOKEN)].find(([token]) => token.toLowerCase() === name);
+  if (!use) return {};
+  const lines = sql.slice(0, use.index).split('\n');
+  return { line: lines.length, column: (lines.at(-1)?.length ?? 0) + 1 };
+}
+
 /** The word at a position that counts from 1. @param {string} sql @param {number} line @param {number} column */
 export function wordAt(sql, line, column) {
   const lines = sql.split('\n');

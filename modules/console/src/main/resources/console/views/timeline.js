@@ -2,7 +2,7 @@ import { timestamp } from '../data/clock.js';
 import { freshness } from '../data/freshness.js';
 import { endOf } from '../data/windows.js';
 import { html, nothing } from '../libraries.js';
-import { delayStrip } from './delay-strip.js';
+import { delayStrip, lateBy, placeAt } from './delay-strip.js';
 import { clock, count, duration, entered, plural } from './format.js';
 
 /** @import { App } from '../app.js' */
@@ -48,7 +48,7 @@ export function timeline(app, feed, { emptyIsGood = false, hasPast = true, prese
         </div>
       </div>
       ${delayStrip(app, feed, at, hasPast ? {} : { view: 'queries', query: feed.query })}
-      ${hasPast ? timeControls(app, present) : nothing}
+      ${hasPast ? timeControls(app, feed, present) : nothing}
       ${state === 'stale' && feed.heard.length && !app.cluster.isTenant ? diagnosis(app, feed) : nothing}
       ${caveats(app, feed, at)}
     </section>`;
@@ -62,13 +62,13 @@ export function absence(feed, window) {
   return window > newest ? "That window hasn't arrived yet." : 'Loading…';
 }
 
-/** @param {App} app @param {number | undefined} present */
-function timeControls(app, present) {
+/** @param {App} app @param {Feed} feed @param {number | undefined} present */
+function timeControls(app, feed, present) {
   const { at } = app.place;
   const shown = at ?? present;
   if (shown === undefined) return html`<div class="controls"></div>`;
   const isLive = at === undefined;
-  const step = (/** @type {number} */ seconds) => () => app.adjust({ at: shown + seconds });
+  const step = (/** @type {number} */ seconds) => () => app.adjust(placeAt(app, feed, shown + seconds));
   return html`
     <div class="controls">
       <button aria-label="Previous second" @click=${step(-1)}>‹</button>
@@ -79,8 +79,8 @@ function timeControls(app, present) {
               @change=${(/** @type {Event} */ event) => jump(app, entered(event))}><small>UTC</small>`
       }</span>
       <button aria-label="Next second" ?disabled=${shown >= (present ?? 0)} @click=${step(1)}>›</button>
-      <button class="pause ${isLive ? '' : 'primary'}" @click=${() => app.go({ at: isLive ? shown : undefined })}>${isLive ? 'Pause' : 'Go live'}</button>
-      <button @click=${() => share(app, shown)}>Share</button>
+      <button class="pause ${isLive ? '' : 'primary'}" @click=${() => app.go(isLive ? placeAt(app, feed, shown) : { at: undefined })}>${isLive ? 'Pause' : 'Go live'}</button>
+      <button @click=${() => share(app, feed, shown)}>Share</button>
     </div>`;
 }
 
@@ -90,16 +90,17 @@ function jump(app, time) {
   if (at > 0) app.adjust({ at });
 }
 
-/** @param {App} app @param {number} at */
-function share(app, at) {
-  const link = new URL(app.link({ at }), location.href).href;
+/** @param {App} app @param {Feed} feed @param {number} at */
+function share(app, feed, at) {
+  const place = placeAt(app, feed, at);
+  const link = new URL(app.link(place), location.href).href;
   app.attempt(async () => {
     try {
       await navigator.clipboard.writeText(link);
       return `Copied a link to ${clock(at)} UTC`;
     } catch {
       // Pages without TLS have no clipboard.
-      app.go({ at });
+      app.go(place);
       return `The address bar now holds a link to ${clock(at)} UTC`;
     }
   });
@@ -115,11 +116,11 @@ function diagnosis(app, feed) {
 /** @param {App} app @param {Feed} feed @param {number | undefined} at */
 function caveats(app, feed, at) {
   const result = feed.windows.get(at ?? feed.windows.newest);
-  const arrival = at === undefined ? undefined : feed.windows.arrivals.get(at);
+  const delayMs = at === undefined ? undefined : lateBy(app, feed, at);
   const age = app.cluster.now() / 1000 - (at ?? 0);
   const remarks = [
     at !== undefined && `Below is ${clock(at)} UTC, ${duration(Math.abs(age))} ${age < 0 ? 'from now' : 'ago'}.`,
-    arrival?.late && `▲ This window came late, after ${count(Math.round(arrival.delayMs))} ms.`,
+    delayMs !== undefined && `▲ This window came late, after ${count(delayMs)} ms.`,
     result?.partial && 'This window is partial: it looks back on input that the query never had.',
     result?.more_rows && `It had ${plural(result.more_rows, 'more row')} than a result can hold.`,
     result?.missing_sources && `This window lacks ${plural(result.missing_sources, 'silent source')}.`,

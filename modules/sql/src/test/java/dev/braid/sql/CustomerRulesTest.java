@@ -51,6 +51,16 @@ class CustomerRulesTest {
     }
 
     @Test
+    void aThresholdMayBeAFraction() throws IOException {
+        String rules =
+                "('c1', 'half', 'loss', '10.1.1.0/24', 0.5, NULL, 1, 1), ('c1', 'lax', 'loss', '10.1.1.0/24', 0.7, NULL, 1, 1)";
+        assertThat(changes(rules, second -> {
+                    if (second == 3) for (int i = 0; i < 150; i++) ping("europe", "10.1.1.1", i == 0 ? "null" : "9000");
+                }))
+                .containsExactly("3 half opened 1", "42 half closed");
+    }
+
+    @Test
     void latencyIsComparedWithALimitOrWithTheSamePathsPast() throws IOException {
         String rules =
                 "('c1', 'limit', 'latency', '10.1.0.0/16', 100, NULL, 2, 1), ('c1', 'usual', 'slower', '10.1.1.0/24', 50, NULL, 1, 1)";

@@ -156,6 +156,11 @@ class ConsoleTest {
         tab.field("SQL").fill("-- why?\nSELECT nothing FROM measurements");
         tab.press("Run");
         tab.await(".answer .refusal:has-text('nothing')");
+        tab.await(".sheet mark:text-is('nothing')");
+        tab.field("SQL").fill("SELECT site, region\nFROM measurements WHERE , ts");
+        tab.press("Run");
+        tab.await(".gutter .failure:text-is('2')");
+        tab.await(".sheet mark:text-is(',')");
         tab.field("SQL")
                 .fill(
                         "SELECT DISTINCT site, '=<b>' AS markup, 9007199254740993 AS big, to_timestamp(1) AS since FROM measurements");

@@ -78,10 +78,10 @@ class CustomerTest {
                 tab.await(".alerts .chip:has-text('muted')");
                 Locator rule = tab.page.locator(".rules tr:has-text('Muted until')");
                 rule.getByText("Edit").click();
-                tab.field("Milliseconds").fill("12");
+                tab.field("Milliseconds").fill("12.5");
                 tab.page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/customer.png")));
                 tab.press("Save");
-                rule.getByText("Latency over 12 ms").waitFor();
+                rule.getByText("Latency over 12.5 ms").waitFor();
                 rule.getByText("Delete").click();
                 tab.awaitText("Deleted " + NAME);
                 assertThat(tab.page.locator(".rules td.name").allInnerTexts()).containsExactly("prying");

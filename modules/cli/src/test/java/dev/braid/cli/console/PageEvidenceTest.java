@@ -92,6 +92,22 @@ class PageEvidenceTest extends ScriptedSite {
     }
 
     @Test
+    void aLinkToALateWindowSaysSoWhereItWasNeverSeen() {
+        open(TOTALS, ".mark.on-time");
+        run("site.queries.totals.fields = {late: true}");
+        tab.await(".mark.late");
+        String link = tab.page.locator(".mark.late").first().getAttribute("href");
+        String window = tab.page.locator(".mark.late").first().getAttribute("data-window");
+        tab.await(".mark[data-window='" + window + "'] ~ .mark.late ~ .mark.late");
+        tab.page.addInitScript("sessionStorage.removeItem('braid.arrivals')");
+        tab.page.evaluate("link => location.hash = link", link);
+        tab.page.reload();
+        tab.awaitText("This window came late");
+        assertThat(tab.page.locator(".mark.late[data-window='" + window + "']").count())
+                .isZero();
+    }
+
+    @Test
     void aRecordingClaimsOnlyTheTimeThatItHas() {
         open("prefix=10.0.0.0/24&at=" + (System.currentTimeMillis() / 1000 - 600), ".prefix");
         tab.press("Record every second");

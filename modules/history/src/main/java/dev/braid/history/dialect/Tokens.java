@@ -46,16 +46,28 @@ final class Tokens {
         user using when where window with""".split(" "));
 
     private final List<Token> tokens = new ArrayList<>();
+    private final List<Integer> starts = new ArrayList<>();
+    private final String sql;
     private int at;
 
     Tokens(String sql) {
+        this.sql = sql;
         if (sql.indexOf('\0') >= 0) throw Refusal.mistake("the statement has a zero byte");
         Matcher match = TOKEN.matcher(sql);
         for (int from = 0; from < sql.length(); ) {
             if (!match.region(from, sql.length()).lookingAt())
-                throw Refusal.mistake("syntax error at " + sql.substring(from, Math.min(sql.length(), from + 20)));
+                throw Refusal.mistake(
+                        placeOf(from) + "syntax error at " + sql.substring(from, Math.min(sql.length(), from + 20)));
+            int start = from;
             from = match.group("comment") == null ? take(match) : endOfComment(sql, match.end());
+            if (starts.size() < tokens.size()) starts.add(start);
         }
+    }
+
+    /** As a script's mistake begins. */
+    private String placeOf(int offset) {
+        long line = 1 + sql.chars().limit(offset).filter(each -> each == '\n').count();
+        return "line " + line + ", column " + (offset - sql.lastIndexOf('\n', offset - 1)) + ": ";
     }
 
     /** Gives where the next token may begin. */
@@ -187,8 +199,9 @@ final class Tokens {
         String text = peek(0).text;
         return Refusal.mistake(
                 isAt(Kind.END)
-                        ? "syntax error at the end of the statement"
-                        : "syntax error at \"" + text.substring(0, Math.min(text.length(), 40))
+                        ? placeOf(sql.stripTrailing().length()) + "syntax error at the end of the statement"
+                        : placeOf(starts.get(at)) + "syntax error at \""
+                                + text.substring(0, Math.min(text.length(), 40))
                                 + "\", or a form that one-off SQL lacks");
     }
 }
