@@ -8,6 +8,7 @@ PANELS, SECONDS = [int(word) for word in sys.argv[1:3]] + [500, 60][len(sys.argv
 PERIOD, POOL, AGE = 5, 100, int(os.environ.get("AGE", 120))
 c, at = Cluster({"ams": 3}, open(HOME + "/examples/lanternet.sql").read(), ["measurements"], heap="1g", jit=True), port()
 c.site("ams")["nodes"][0]["postgres"] = f"127.0.0.1:{at}"
+c.java += f" -XX:ActiveProcessorCount={os.environ.get('CORES', len(os.sched_getaffinity(0)))}"
 c.save()
 address = f"postgresql://braid:{c.braid('token', '--role', 'read').stdout.strip()}@127.0.0.1:{at}/braid"
 c.form()

@@ -72,7 +72,7 @@ public final class History implements AutoCloseable {
         self = live.self();
         archives = new Archives(directory.toAbsolutePath().normalize());
         foundResults = archives.hasResults();
-        engines = new Engines(Questions.AT_ONCE, caps, ENGINE_IDLE_TIME);
+        engines = new Engines(caps.engines(), caps, ENGINE_IDLE_TIME);
         packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time(), caps.patience()), PACKER_IDLE_TIME);
         calls = new PeerRequests(live.loop(), messenger);
         chores = new Chores(self);

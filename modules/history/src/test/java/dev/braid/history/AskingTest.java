@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,6 +207,40 @@ class AskingTest {
         cluster.caps = new Caps(256 << 20, 1, Duration.ofSeconds(1), Duration.ZERO);
         cluster.start("a");
         assertThatThrownBy(() -> cluster.ask("a", ENDLESS)).hasMessageContaining("over 1 s");
+    }
+
+    @Test
+    void aKilledEngineIsNotBlamedOnTheQuestion() throws Exception {
+        Question question = cluster.start("a").questions().ask(ENDLESS, Questions.Wanted.ROWS, Asker.STAFF);
+        await(() -> question.workNanos() > 0);
+        await(() -> {
+            ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+            return question.answer.isDone();
+        });
+        assertThat(((Unanswered) question.answer.exceptionNow()).why().status).isEqualTo(503);
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("4");
+    }
+
+    @Test
+    void earlierQuestionsLeaveNoTraceInAnAnswer() throws Exception {
+        cluster.rows = window -> "[{\"n\":" + (window - START) + "}]";
+        cluster.next = START + 400;
+        cluster.start("a");
+        var random = new Random(1);
+        for (int i = 0; i < 60; i++) {
+            cluster.next += random.nextInt(8);
+            long to = cluster.next - random.nextInt(2) * random.nextLong(cluster.next - START);
+            long from = to - random.nextLong(Math.min(10 + 10 * i, to - START + 1));
+            String rows = " FROM pings WHERE window_time >= to_timestamp(%d) AND window_time < to_timestamp(%d)"
+                    .formatted(from, to);
+            if (i % 20 == 19)
+                assertThatThrownBy(() -> cluster.ask("a", "SELECT 1 / (n - n) FROM pings"))
+                        .hasMessageContaining("division by zero");
+            assertThat(cluster.ask("a", "SELECT n" + rows))
+                    .isEqualTo(LongStream.range(from - START, to - START)
+                            .mapToObj(Long::toString)
+                            .toList());
+        }
     }
 
     @Test

@@ -26,9 +26,8 @@ import java.util.concurrent.Semaphore;
 /** The line of questions at a node. Every protocol comes through {@link #ask}. */
 public final class Questions implements AutoCloseable {
     public static final int MOST_SQL_BYTES = 256 << 10;
-    public static final int AT_ONCE = 2;
 
-    private static final int MOST_WAITING = 64;
+    private static final int WAITING_FOR_EACH_ENGINE = 32;
 
     /** What is wanted of a statement. */
     public enum Wanted {
@@ -50,7 +49,7 @@ public final class Questions implements AutoCloseable {
     private final Map<Question, Asker> open = new HashMap<>();
 
     /** Tenants together get half of the engines and of the line, so that they can't keep the staff out. */
-    private final Semaphore tenantEngines = new Semaphore(AT_ONCE / 2, true);
+    private final Semaphore tenantEngines;
 
     /** Each tenant has one question in that line, so they take turns. */
     private final Map<Asker, Semaphore> tenantTurns = new HashMap<>();
@@ -66,6 +65,7 @@ public final class Questions implements AutoCloseable {
         this.referrals = referrals;
         this.engines = engines;
         this.caps = caps;
+        tenantEngines = new Semaphore(caps.engines() / 2, true);
     }
 
     /** Returns at once. Any thread may call it. */
@@ -127,9 +127,10 @@ public final class Questions implements AutoCloseable {
     }
 
     private boolean hasRoomFor(Asker asker) {
-        if (workers.isShutdown() || open.size() >= AT_ONCE + MOST_WAITING) return false;
+        int mostWaiting = caps.engines() * WAITING_FOR_EACH_ENGINE;
+        if (workers.isShutdown() || open.size() >= caps.engines() + mostWaiting) return false;
         return !asker.isTenant()
-                || open.values().stream().filter(Asker::isTenant).count() < MOST_WAITING / 2;
+                || open.values().stream().filter(Asker::isTenant).count() < mostWaiting / 2;
     }
 
     private synchronized void forget(Question question) {

@@ -22,6 +22,7 @@ import dev.braid.history.store.Piece;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
+import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
 import dev.braid.wire.Windows;
 import java.io.IOException;
@@ -176,8 +177,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         Span kept = wish.asker.isTenant() ? past.keptForTenants() : past.kept();
         Span reach = wish.wanted == Questions.Wanted.ROWS ? kept.within(bounds) : Span.NEVER;
         Archive archive = archives.of(past.name());
-        // One piece of each shape, since earlier versions' columns can be named whatever the time.
-        var shapes = new HashSet<Integer>();
+        // One piece of each earlier shape, since those columns can be named whatever the time.
+        var shapes =
+                new HashSet<>(Set.of(SpoolWriter.shapeOf(past.newest().plan().output())));
         var pieces = new ArrayList<>(archive.linkInto(
                 scratch.directory(),
                 piece -> past.isValid(piece)

@@ -51,8 +51,12 @@ final class Clauses {
 
     /** A whole number that is written as such. */
     static @Nullable Long numberOf(JsonNode node) {
+        return numberOf(node, 15);
+    }
+
+    static @Nullable Long numberOf(JsonNode node, int mostDigits) {
         String text = node.at("/literal/text").asText();
-        return node.at("/literal/kind").asText().equals("INTEGER") && text.matches("[0-9]{1,15}")
+        return node.at("/literal/kind").asText().equals("INTEGER") && text.matches("[0-9]{1," + mostDigits + "}")
                 ? Long.valueOf(text)
                 : null;
     }

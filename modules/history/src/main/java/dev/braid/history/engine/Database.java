@@ -8,7 +8,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** An empty DuckDB in memory, which reads SQL as PostgreSQL does wherever it has a setting for that. */
 final class Database implements AutoCloseable {
     private final Connection connection;
+    private final Map<String, String> definitions = new HashMap<>();
     private volatile @Nullable PreparedStatement watched;
 
     Database(long memoryBytes, int threads) throws SQLException {
@@ -62,6 +65,7 @@ final class Database implements AutoCloseable {
 
     /** It is not called for nulls. */
     void addFunction(String name, JavaFunction function) throws SQLException {
+        if (definitions.put(name, "") != null) return;
         try (var builder = DuckDBFunctions.scalarFunction()) {
             for (int i = 0; i < function.arity(); i++) builder.withParameter(String.class);
             builder.withName(name)
@@ -99,6 +103,11 @@ final class Database implements AutoCloseable {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
+    }
+
+    /** Runs a statement that creates or replaces something, unless that stands as it says. A failure spoils the database. */
+    void define(String name, String sql) throws SQLException {
+        if (!sql.equals(definitions.put(name, sql))) execute(sql);
     }
 
     PreparedStatement prepare(String sql) throws SQLException {

@@ -3,6 +3,7 @@ package dev.braid.history.engine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.util.Native;
 import dev.braid.history.dialect.Dialect;
+import dev.braid.history.job.Answer;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Job;
@@ -22,18 +23,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Takes jobs from its standard input, and ends when that does. Each job gets a database of its own. */
+/** Takes jobs from its standard input, and ends when that does. Each job gets a database of its own, unless the kept one suits it. */
 public final class EngineMain {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Path OWN_STATUS = Path.of("/proc/self/status");
 
     /** The JVM, DuckDB's code, and what DuckDB doesn't count. */
     private static final long OVERHEAD_BYTES = 400 << 20;
+
+    /** By how much the process may grow while it keeps one database, with all that questions leave in it. */
+    private static final long MOST_KEPT_BYTES = 128 << 20;
 
     /** What an error tells of the translation, or of a function's code. */
     private static final Pattern TRACES =
@@ -48,7 +54,14 @@ public final class EngineMain {
     private final BlockingQueue<byte[]> jobs = new ArrayBlockingQueue<>(1);
     private final DataOutputStream replies =
             new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
-    private volatile Database next;
+    private final WindowNotes.Memory notes = new WindowNotes.Memory();
+    private @Nullable Database next;
+    private @Nullable KeptDatabase kept;
+    private long bytesBeforeKept;
+
+    /** That of the last job which had one. */
+    private volatile Database current;
+
     private volatile boolean working;
 
     private EngineMain(long memoryBytes, int threads, Path unpacked) throws IOException, SQLException {
@@ -62,6 +75,7 @@ public final class EngineMain {
         FileCalls.install();
         Macros.createAll(parser);
         parser.confineTo(null);
+        current = parser;
         next = new Database(memoryBytes, threads);
     }
 
@@ -84,10 +98,22 @@ public final class EngineMain {
             WireWriter reply = attempt(job);
             working = false;
             send(reply);
-            if (job instanceof Job.Check) continue;
-            next.close();
+            if (kept != null && residentBytes() > bytesBeforeKept + MOST_KEPT_BYTES) dropKept();
+            if (next != null) continue;
+            if (kept == null || current != kept.database) current.close();
             next = new Database(memoryBytes, threads);
         }
+    }
+
+    private Database fresh() {
+        current = Objects.requireNonNull(next);
+        next = null;
+        return current;
+    }
+
+    private void dropKept() throws SQLException {
+        if (kept != null) kept.database.close();
+        kept = null;
     }
 
     private static WireWriter reply(EngineProcess.Reply kind) {
@@ -105,15 +131,17 @@ public final class EngineMain {
         }
     }
 
-    private WireWriter attempt(Job job) throws IOException {
+    private WireWriter attempt(Job job) throws SQLException, IOException {
         Unanswered refusal;
         try {
             WireWriter result = reply(EngineProcess.Reply.RESULT);
             runVerified(job, result);
             return result;
         } catch (Damaged e) {
+            dropKept();
             return reply(EngineProcess.Reply.DAMAGE).list(e.pieceNames(), WireWriter::text);
         } catch (SQLException e) {
+            if (kept != null && current == kept.database) dropKept();
             refusal = refusalOf(e, job);
         } catch (Unanswered e) {
             refusal = e;
@@ -134,16 +162,29 @@ public final class EngineMain {
     private void run(Job job, WireWriter result) throws SQLException, IOException {
         switch (job) {
             case Job.Check(Job.Text text) -> result.bytes(JSON.writeValueAsBytes(outline(text)));
-            case Job.Select select ->
-                new Selection(next, parser, select).answer().writeTo(result);
-            case Job.Divide divide ->
-                result.bytes(JSON.writeValueAsBytes(
-                        new Divider(next, Translated.in(next, parser, divide.text(), divide.relations()), divide)
-                                .split()));
+            case Job.Select select -> answer(select).writeTo(result);
+            case Job.Divide divide -> {
+                var question = Translated.in(fresh(), parser, divide.text(), divide.relations());
+                result.bytes(JSON.writeValueAsBytes(new Divider(current, question, divide).split()));
+            }
             case Job.Part part ->
-                Parts.write(next, new Syntax(parser, part.text().sql()), part).writeTo(result);
-            case Job.Pack pack -> FilePacker.pack(next, pack).writeTo(result);
+                Parts.write(fresh(), new Syntax(parser, part.text().sql()), part)
+                        .writeTo(result);
+            case Job.Pack pack -> FilePacker.pack(fresh(), pack).writeTo(result);
         }
+    }
+
+    private Answer answer(Job.Select job) throws SQLException, IOException {
+        if (Catalogs.questionIn(parser, job.text().sql()) instanceof Syntax syntax)
+            return new Selection(fresh(), null, job).aboutCatalog(syntax);
+        if (!KeptDatabase.suits(job)) return new Selection(fresh(), null, job).answer(parser, notes);
+        if (kept == null || !kept.canTake(job)) {
+            dropKept();
+            bytesBeforeKept = residentBytes();
+            kept = new KeptDatabase(fresh(), job, memoryBytes);
+        }
+        current = kept.database;
+        return new Selection(current, kept, job).answer(parser, notes);
     }
 
     private QuestionInputs outline(Job.Text text) throws SQLException, IOException {
@@ -167,7 +208,7 @@ public final class EngineMain {
                 Thread.sleep(PROGRESS_MILLIS);
                 synchronized (this) {
                     if (working)
-                        send(reply(EngineProcess.Reply.PROGRESS).i64(Double.doubleToLongBits(next.progress())));
+                        send(reply(EngineProcess.Reply.PROGRESS).i64(Double.doubleToLongBits(current.progress())));
                 }
             }
         } catch (InterruptedException _) {

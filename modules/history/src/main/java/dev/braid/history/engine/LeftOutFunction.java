@@ -13,10 +13,12 @@ final class LeftOutFunction {
     private LeftOutFunction() {}
 
     static void create(Database database, List<Job.LeftOut> queries) throws SQLException {
-        var sql = new StringBuilder("CREATE TEMP MACRO left_out(named, place, moment) AS CASE WHEN false THEN false");
+        var sql = new StringBuilder(
+                "CREATE OR REPLACE TEMP MACRO left_out(named, place, moment) AS CASE WHEN false THEN false");
         for (Job.LeftOut query : queries)
             sql.append(" WHEN lower(named) = lower(%s) THEN %s".formatted(text(query.query()), inAny(query.spans())));
-        database.execute(sql + " ELSE error('left_out takes the name of a query that the question reads') END");
+        database.define(
+                "left_out", sql + " ELSE error('left_out takes the name of a query that the question reads') END");
     }
 
     /** The condition on the time alone lets DuckDB skip files. */

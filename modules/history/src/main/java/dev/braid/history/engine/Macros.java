@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The functions that translations call besides the engine's own. Each job has a new database, so it gets only those that it needs. */
+/** The functions that translations call besides the engine's own. A database gets only those that its questions need. */
 final class Macros {
     private static final Map<String, String> ALL = read("dialect.sql", "MACRO");
     private static final Pattern CALL = Pattern.compile("(\\w+)\\(");
@@ -29,7 +29,8 @@ final class Macros {
             if (needed.contains(name)) CALL.matcher(ALL.get(name)).results().forEach(call -> needed.add(call.group(1)));
         for (var function : JavaFunction.all().entrySet())
             if (needed.contains(function.getKey())) database.addFunction(function.getKey(), function.getValue());
-        for (var macro : ALL.entrySet()) if (needed.contains(macro.getKey())) database.execute(macro.getValue());
+        for (var macro : ALL.entrySet())
+            if (needed.contains(macro.getKey())) database.define(macro.getKey(), macro.getValue());
         if (needed.contains("left_out")) LeftOutFunction.create(database, leftOut);
     }
 

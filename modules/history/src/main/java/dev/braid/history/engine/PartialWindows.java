@@ -35,6 +35,10 @@ record PartialWindows(String runs) {
         return new PartialWindows(Objects.requireNonNullElse(runs, ""));
     }
 
+    PartialWindows and(PartialWindows more) {
+        return new PartialWindows(runs + (runs.isEmpty() || more.runs.isEmpty() ? "" : ",") + more.runs);
+    }
+
     /** A SELECT of their times in a span, or nothing if there are none. */
     String times(Span span) {
         return runs.isEmpty() ? "" : timesOf("SELECT '" + runs + "' AS runs", span);

@@ -50,6 +50,12 @@ record QuestionSpans(Database database, Reading reading, String column) {
 
     private @Nullable Long microsOf(JsonNode expression) {
         if (!reading.dependsOnlyOn(expression, Set.of())) return null;
+        // This is how a time that is written out, or now(), is translated.
+        JsonNode arguments = expression.path("arguments");
+        if (Syntax.functionOf(expression).equals("make_timestamptz")
+                && arguments.size() == 1
+                && arguments.at("/0/expression/type_expr/type_name").asText().equals("BIGINT")
+                && Clauses.numberOf(arguments.at("/0/expression/child"), 18) instanceof Long micros) return micros;
         try {
             return database.value("SELECT epoch_us(" + Syntax.sqlOf(database, expression) + "::TIMESTAMPTZ)")
                             instanceof String micros

@@ -12,6 +12,7 @@ import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,10 +38,19 @@ final class Scans {
 
     private record Header(List<StoredColumn> columns) {}
 
+    /** Where the rows of spools come from. */
+    interface Spools {
+        String rowsOf(List<String> files) throws SQLException, IOException;
+    }
+
     private Scans() {}
 
     /** The rows of some files in a span. The newest come first. */
-    static List<Scan> of(Job.Kind rows, List<String> files, Span span) throws IOException {
+    static List<Scan> of(Job.Kind rows, List<String> files, Span span) throws SQLException, IOException {
+        return of(rows, files, span, Scans::spool);
+    }
+
+    static List<Scan> of(Job.Kind rows, List<String> files, Span span, Spools spools) throws SQLException, IOException {
         var kinds = new LinkedHashMap<Kind, List<String>>();
         for (String file : files.reversed()) {
             Piece piece = pieceOf(file);
@@ -49,7 +59,8 @@ final class Scans {
                                     piece.shape(),
                                     rows == Job.Kind.RAW_ROWS && piece.version() == RawColumns.LAYOUT,
                                     piece.format(),
-                                    span.contains(piece.span())),
+                                    // A second scan of spools would cost more than their filter.
+                                    piece.format() == Piece.Format.PARQUET && span.contains(piece.span())),
                             _ -> new ArrayList<>())
                     .addFirst(file);
         }
@@ -57,7 +68,7 @@ final class Scans {
         for (var kind : kinds.entrySet()) {
             String scan = switch (kind.getKey().format()) {
                 case PARQUET -> "read_parquet(" + list(kind.getValue()) + ", hive_partitioning = false)";
-                case JSONL -> spool(kind.getValue());
+                case JSONL -> spools.rowsOf(kind.getValue());
             };
             String time =
                     rows == Job.Kind.RAW_ROWS ? "coalesce(" + RawColumns.ARRIVAL + ", " + RawColumns.TIME + ")" : TIME;
@@ -76,7 +87,7 @@ final class Scans {
     }
 
     /** SELECTs with the time and the notes of each window, which read as little else as they can. */
-    static List<String> ofNotes(List<String> files, Span span) throws IOException {
+    static List<String> ofNotes(List<String> files, Span span) throws SQLException, IOException {
         Map<Boolean, List<String>> isPacked = files.stream().collect(partitioningBy(file -> file.endsWith(".parquet")));
         var scans = new ArrayList<String>();
         for (Scan scan : of(Job.Kind.RESULTS, isPacked.getOrDefault(true, List.of()), span)) scans.add(scan.sql());
@@ -89,7 +100,7 @@ final class Scans {
         return scans;
     }
 
-    private static Piece pieceOf(String file) {
+    static Piece pieceOf(String file) {
         return Objects.requireNonNull(Piece.named(Path.of(file).getFileName().toString()));
     }
 
@@ -108,7 +119,8 @@ final class Scans {
         return folded.equals(TIME) || NOTES.contains(folded) ? column + "_" : column;
     }
 
-    private static String spool(List<String> files) throws IOException {
+    /** A subquery with the rows of some spools of one shape, in their order. */
+    static String spool(List<String> files) throws IOException {
         String paths = list(files);
         List<StoredColumn> columns = Syntax.JSON
                 .readValue(JobFiles.running().firstLineOf(Path.of(files.getFirst())), Header.class)

@@ -7,10 +7,12 @@ import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
+import dev.braid.history.values.ArrayText;
 import dev.braid.history.values.Texts;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.Array;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -26,11 +28,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one question, in a database that has a view of each relation and nothing else. */
-record Selection(Database database, Database parser, Job.Select job) {
-    Answer answer() throws SQLException, IOException {
-        if (Catalogs.questionIn(parser, job.text().sql()) instanceof Syntax syntax) return aboutCatalog(syntax);
-        var question = Translated.in(database, parser, job.text(), job.relations());
+/**
+ * Runs one question, in a database that has a view of each relation.
+ *
+ * @param kept null if the database is new, and has nothing else
+ */
+record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job) {
+    Answer answer(Database parser, WindowNotes.Memory memory) throws SQLException, IOException {
+        var question = Translated.in(
+                database,
+                parser,
+                job.text(),
+                job.relations(),
+                relation -> kept == null ? Scans::spool : files -> kept.rowsOf(relation, files));
         Dialect.Translation translation = question.translation();
         if (translation.parameters() instanceof List<Answer.Column> parameters) return ofParameters(parameters);
         if (job.describeOnly()) return new Answer(translation.columns(), 0, new byte[0]);
@@ -38,17 +48,19 @@ record Selection(Database database, Database parser, Job.Select job) {
             for (int i = 0; i < split.parts().size(); i++)
                 Parts.createView(
                         database, i, split.parts().get(i).sql(), job.partFiles().get(i));
-        var notes = WindowNotes.read(database, job.relations());
+        var notes = WindowNotes.read(database, job.relations(), memory);
         confine();
         try (PreparedStatement statement =
                 database.prepare(job.split() instanceof Split split ? split.sql() : translation.sql())) {
             Map<String, Long> stale = new GapCheck(database, job.relations()).check(question.syntax());
             Answer.Remarks remarks = notes.of(question, stale);
             return run(statement, translation.columns()).with(remarks);
+        } finally {
+            if (kept != null) database.execute("ROLLBACK");
         }
     }
 
-    private Answer aboutCatalog(Syntax syntax) throws SQLException, IOException {
+    Answer aboutCatalog(Syntax syntax) throws SQLException, IOException {
         Catalogs.create(database, syntax, job.relations());
         confine();
         try (PreparedStatement statement = database.prepare(job.text().sql())) {
@@ -71,8 +83,9 @@ record Selection(Database database, Database parser, Job.Select job) {
 
     private void confine() throws SQLException {
         // A tenant's rows have been copied out of the files, which hold others' too.
-        database.confineTo(
-                job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
+        if (kept == null)
+            database.confineTo(
+                    job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
         database.execute("BEGIN TRANSACTION READ ONLY");
     }
 
@@ -120,6 +133,7 @@ record Selection(Database database, Database parser, Job.Select job) {
             case LocalDate date -> Long.toString(date.toEpochDay());
             case Timestamp _ ->
                 Texts.read(type, rows.getObject(column, LocalDateTime.class).toString());
+            case Array items when type == ValueType.TEXTS -> ArrayText.of((Object[]) items.getArray());
             case Number number -> number.toString();
             // An earlier version may have had text in its place.
             case String text when type == ValueType.INET || type == ValueType.CIDR -> Texts.read(type, text);

@@ -41,6 +41,10 @@ final class View {
 
     /** Gives its columns. */
     List<Dialect.Column> create(AddedColumns added) throws SQLException, IOException {
+        return create(added, Scans::spool);
+    }
+
+    List<Dialect.Column> create(AddedColumns added, Scans.Spools spools) throws SQLException, IOException {
         var nulls = new ArrayList<String>();
         if (relation.kind() == Job.Kind.RESULTS) nulls.add("NULL::TIMESTAMPTZ AS " + Scans.TIME);
         for (StoredColumn column : relation.columns())
@@ -56,7 +60,8 @@ final class View {
             case RAW_ROWS ->
                 "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
         };
-        for (Scans.Scan scan : Scans.of(relation.kind(), relation.files(), relation.span())) {
+        List<Scans.Scan> scans = Scans.of(relation.kind(), relation.files(), relation.span(), spools);
+        for (Scans.Scan scan : scans) {
             String rows = "SELECT " + shown + " FROM ("
                     + (relation.kind() == Job.Kind.RAW_ROWS ? added.fillIn(scan) : scan.sql()) + ")";
             // A stream only ever gains columns.
@@ -68,15 +73,18 @@ final class View {
         if (relation.owner() instanceof Job.Owner(String column, String tenant))
             database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.storedName(column)) + " = "
                     + Database.text(tenant));
-        else database.execute("CREATE VIEW " + named);
-        return columns();
+        else database.define(Syntax.folded(name(relation.name())), "CREATE OR REPLACE VIEW " + named);
+        // Describing one row of nulls is far quicker, and all parts have just its columns.
+        boolean isUniform =
+                relation.kind() != Job.Kind.RAW_ROWS && scans.stream().allMatch(scan -> scan.shape() == shape);
+        return columns(isUniform ? parts.getFirst() : "FROM public." + name(relation.name()));
     }
 
-    private List<Dialect.Column> columns() throws SQLException {
+    private List<Dialect.Column> columns(String rows) throws SQLException {
         var addresses = new HashMap<String, ValueType>();
         relation.addresses().forEach((column, type) -> addresses.put(Scans.nameIn(relation.kind(), column), type));
         var columns = new ArrayList<Dialect.Column>();
-        try (PreparedStatement statement = database.prepare("FROM public." + name(relation.name()))) {
+        try (PreparedStatement statement = database.prepare(rows)) {
             ResultSetMetaData held = statement.getMetaData();
             for (int i = 1; i <= held.getColumnCount(); i++) {
                 String column = held.getColumnName(i);

@@ -6,6 +6,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.store.Span;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -15,16 +16,58 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Finds whether a question could read a window that was cut or partial, by its conditions on the time alone. */
-record WindowNotes(Database database, List<Job.Relation> relations, Map<String, PartialWindows> partials) {
+record WindowNotes(Database database, List<Job.Relation> relations, Map<String, Notes> notes) {
     private static final String CUT = Dialect.MORE_ROWS + " > 0";
 
+    /** Of all the windows in some files. */
+    record Notes(boolean hasCuts, PartialWindows partial) {
+        Notes and(Notes more) {
+            return new Notes(hasCuts || more.hasCuts, partial.and(more.partial));
+        }
+    }
+
+    /** The notes of the lists of pieces that were last read. A piece never changes. */
+    static final class Memory {
+        private static final int MOST_CHARS = 1 << 20;
+
+        private final Map<String, Notes> known = new HashMap<>();
+        private long chars;
+
+        /** The newest piece is another each second, and the others stay for a minute. */
+        private Notes of(Database database, List<String> files) throws SQLException, IOException {
+            int settled = Math.max(0, files.size() - 1);
+            return ofAll(database, files.subList(0, settled))
+                    .and(ofAll(database, files.subList(settled, files.size())));
+        }
+
+        private Notes ofAll(Database database, List<String> files) throws SQLException, IOException {
+            if (files.isEmpty()) return new Notes(false, new PartialWindows(""));
+            String names = files.stream()
+                    .map(file -> Path.of(file).getFileName())
+                    .toList()
+                    .toString();
+            if (known.get(names) instanceof Notes notes) return notes;
+            var notes = new Notes(
+                    database.value(cutIn(Scans.ofNotes(files, Span.ALWAYS)) + " LIMIT 1") != null,
+                    PartialWindows.in(database, files, Span.ALWAYS));
+            JobFiles.running().requireSound();
+            if (chars > MOST_CHARS) {
+                known.clear();
+                chars = 0;
+            }
+            chars += names.length() + notes.partial.runs().length();
+            known.put(names, notes);
+            return notes;
+        }
+    }
+
     /** Call it while the files are within reach. */
-    static WindowNotes read(Database database, List<Job.Relation> relations) throws SQLException, IOException {
-        var partials = new HashMap<String, PartialWindows>();
+    static WindowNotes read(Database database, List<Job.Relation> relations, Memory memory)
+            throws SQLException, IOException {
+        var notes = new HashMap<String, Notes>();
         for (Job.Relation relation : relations)
-            if (relation.kind() == Job.Kind.RESULTS)
-                partials.put(relation.name(), PartialWindows.in(database, relation.files(), relation.span()));
-        return new WindowNotes(database, relations, partials);
+            if (relation.kind() == Job.Kind.RESULTS) notes.put(relation.name(), memory.of(database, relation.files()));
+        return new WindowNotes(database, relations, notes);
     }
 
     Answer.Remarks of(Translated question, Map<String, Long> stale) throws SQLException, IOException {
@@ -32,12 +75,10 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
         for (Reading reading : Reading.allIn(question.syntax()))
             for (Job.Relation relation : relations) {
                 if (relation.kind() != Job.Kind.RESULTS || !relation.name().equalsIgnoreCase(reading.name())) continue;
-                if (reaches(reading, cutWindowsOf(relation))) cut.add(relation.name());
-                if (readsPartialSpan(reading, relation)
-                        || reaches(
-                                reading,
-                                Objects.requireNonNull(partials.get(relation.name()))
-                                        .times(relation.span()))) partial.add(relation.name());
+                Notes its = Objects.requireNonNull(notes.get(relation.name()));
+                if (its.hasCuts && reaches(reading, cutWindowsOf(relation))) cut.add(relation.name());
+                if (readsPartialSpan(reading, relation) || reaches(reading, its.partial.times(relation.span())))
+                    partial.add(relation.name());
             }
         if (!cut.isEmpty() && question.translation().needsAllRows())
             throw new Unanswered(
@@ -55,10 +96,14 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
         return false;
     }
 
-    private static String cutWindowsOf(Job.Relation relation) throws IOException {
-        List<String> sources = relation.owner() == null
-                ? Scans.ofNotes(relation.files(), relation.span())
-                : List.of("FROM public." + Database.name(relation.name()));
+    private static String cutWindowsOf(Job.Relation relation) throws SQLException, IOException {
+        return cutIn(
+                relation.owner() == null
+                        ? Scans.ofNotes(relation.files(), relation.span())
+                        : List.of("FROM public." + Database.name(relation.name())));
+    }
+
+    private static String cutIn(List<String> sources) {
         return Scans.union(sources.stream()
                 .map(rows -> "SELECT " + Scans.TIME + " FROM (" + rows + ") WHERE " + CUT)
                 .toList());
