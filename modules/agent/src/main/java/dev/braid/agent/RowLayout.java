@@ -77,6 +77,7 @@ final class RowLayout {
         return switch (value) {
             case String text when type.kind() == Type.Kind.CIDR -> NetText.prefix(text);
             case String text when type.kind() == Type.Kind.INET -> NetText.address(text);
+            case Long number -> BigDecimal.valueOf(number).stripTrailingZeros();
             case BigDecimal number -> number.stripTrailingZeros();
             case null, default -> value;
         };

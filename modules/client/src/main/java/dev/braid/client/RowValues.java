@@ -78,9 +78,14 @@ public final class RowValues {
         String text = value.toString();
         if (text.length() > RowRules.MAX_TEXT_LENGTH)
             throw new MalformedException("the text is longer than " + RowRules.MAX_TEXT_LENGTH + " characters");
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text))
+        if (hasSurrogates(text) && !StandardCharsets.UTF_8.newEncoder().canEncode(text))
             throw new MalformedException("the text is not valid Unicode: it has bad bytes or half of a surrogate pair");
         return text;
+    }
+
+    private static boolean hasSurrogates(String text) {
+        for (int i = 0; i < text.length(); i++) if (Character.isSurrogate(text.charAt(i))) return true;
+        return false;
     }
 
     private static Net net(Type type, Object value) {

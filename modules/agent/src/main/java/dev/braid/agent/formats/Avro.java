@@ -26,12 +26,12 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records as Confluent's serializers write them: a zero, a schema's id, and Avro. Each is read as the JSON object that it stands for.
+ * Records as Confluent's serializers write them: a schema's id, in front or in a header, and Avro. Each is read as the JSON object that it stands for.
  * Avro's own reader would believe the lengths in a record, and a few bytes can claim billions of nulls.
  */
 public final class Avro extends MessageFormat {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-    private static final int HEAD_BYTES = 5;
+    private static final String ID_HEADER = "__value_schema_id";
     private static final int MOST_DEPTH = 100;
     private static final int MOST_VALUES = 1_000_000;
     private static final int MOST_DECIMAL_BYTES = 64;
@@ -46,13 +46,23 @@ public final class Avro extends MessageFormat {
 
     @Override
     public void read(byte[] message, Sink sink) throws IOException {
-        if (message.length < HEAD_BYTES || message[0] != 0) {
-            sink.bad(new MalformedException("it doesn't begin with a zero and a schema's id"));
+        byte[] header = sink.header(ID_HEADER);
+        var head = ByteBuffer.wrap(header == null ? message : header);
+        int version = head.hasRemaining() ? head.get() : -1;
+        Object id;
+        if (version == 0 && head.remaining() >= Integer.BYTES) id = head.getInt();
+        else if (version == 1 && header != null && head.remaining() == 2 * Long.BYTES)
+            id = new UUID(head.getLong(), head.getLong());
+        else {
+            sink.bad(new MalformedException(
+                    header == null
+                            ? "it doesn't begin with a zero and a schema's id"
+                            : ID_HEADER + " is no schema's id"));
             return;
         }
-        Schema schema = registry.schema(ByteBuffer.wrap(message).getInt(1), sink);
+        Schema schema = registry.schema(id, sink);
         try {
-            objects.read(new Reader(message).record(schema), sink);
+            objects.read(new Reader(message, header == null ? head.position() : 0).record(schema), sink);
         } catch (MalformedException e) {
             sink.bad(e);
         }
@@ -68,9 +78,9 @@ public final class Avro extends MessageFormat {
         private final int size;
         private int values;
 
-        Reader(byte[] message) {
-            size = message.length - HEAD_BYTES;
-            in = DecoderFactory.get().binaryDecoder(message, HEAD_BYTES, size, null);
+        Reader(byte[] message, int from) {
+            size = message.length - from;
+            in = DecoderFactory.get().binaryDecoder(message, from, size, null);
         }
 
         JsonNode record(Schema schema) {
@@ -98,11 +108,7 @@ public final class Avro extends MessageFormat {
                 case INT, LONG -> whole(in.readLong(), schema.getLogicalType());
                 case FLOAT -> JSON.numberNode(in.readFloat());
                 case DOUBLE -> JSON.numberNode(in.readDouble());
-                case STRING ->
-                    JSON.textNode(StandardCharsets.UTF_8
-                            .newDecoder()
-                            .decode(ByteBuffer.wrap(bytes(in.readLong())))
-                            .toString());
+                case STRING -> JSON.textNode(text());
                 case BYTES -> binary(bytes(in.readLong()), schema.getLogicalType());
                 case FIXED -> binary(bytes(schema.getFixedSize()), schema.getLogicalType());
                 case ENUM -> JSON.textNode(schema.getEnumSymbols().get(in.readEnum()));
@@ -122,13 +128,22 @@ public final class Avro extends MessageFormat {
                 case MAP -> {
                     ObjectNode map = JSON.objectNode();
                     for (long count = in.readMapStart(); count > 0; count = in.mapNext())
-                        for (long i = 0; i < count; i++)
-                            map.set(
-                                    new String(bytes(in.readLong()), StandardCharsets.UTF_8),
-                                    value(schema.getValueType(), depth + 1));
+                        for (long i = 0; i < count; i++) map.set(text(), value(schema.getValueType(), depth + 1));
                     yield map;
                 }
             };
+        }
+
+        /** The quick way of decoding puts U+FFFD for bad bytes, and the strict one throws. */
+        private String text() throws IOException {
+            byte[] bytes = bytes(in.readLong());
+            var text = new String(bytes, StandardCharsets.UTF_8);
+            return text.indexOf(0xFFFD) < 0
+                    ? text
+                    : StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(ByteBuffer.wrap(bytes))
+                            .toString();
         }
 
         private byte[] bytes(long length) throws IOException {

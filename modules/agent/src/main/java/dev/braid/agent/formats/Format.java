@@ -30,6 +30,11 @@ public interface Format {
             throw cause;
         }
 
+        /** A header of the message that is being read. */
+        default byte @Nullable [] header(String name) {
+            return null;
+        }
+
         /** Takes a message from the tool that wrote the input. */
         default void remark(String message) {}
 

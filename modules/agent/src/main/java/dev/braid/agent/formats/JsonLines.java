@@ -87,9 +87,9 @@ public final class JsonLines implements Format {
 
     /** Only Avro has binary fractions, which may not be finite. */
     private static Number numberOf(JsonNode value) {
-        return value.isDouble() || value.isFloat()
-                ? Double.valueOf(value.asText())
-                : TextValues.plainNumber(value.asText());
+        if (value.isLong() || value.isInt()) return value.longValue();
+        if (value.isDouble()) return value.doubleValue();
+        return value.isFloat() ? Double.valueOf(value.asText()) : TextValues.plainNumber(value.asText());
     }
 
     private static boolean couldBeFor(Field column, JsonNode value) {

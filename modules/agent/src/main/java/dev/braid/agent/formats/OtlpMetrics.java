@@ -35,8 +35,9 @@ public final class OtlpMetrics extends MessageFormat {
     public void read(byte[] message, Sink sink) throws IOException {
         ExportMetricsServiceRequest request;
         try {
-            if (fieldsIn(CodedInputStream.newInstance(message), ExportMetricsServiceRequest.getDescriptor(), 0)
-                    > MOST_FIELDS) throw new MalformedException("it has over a million fields");
+            if (message.length > 2 * MOST_FIELDS
+                    && fieldsIn(CodedInputStream.newInstance(message), ExportMetricsServiceRequest.getDescriptor(), 0)
+                            > MOST_FIELDS) throw new MalformedException("it has over a million fields");
             request = ExportMetricsServiceRequest.parseFrom(message);
         } catch (InvalidProtocolBufferException e) {
             throw new MalformedException("it is no ExportMetricsServiceRequest: " + e.getMessage());

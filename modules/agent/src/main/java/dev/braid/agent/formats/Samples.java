@@ -76,6 +76,7 @@ public final class Samples {
     private @Nullable Object valueOf(Field field, @Nullable String label) {
         if (label == null) return null;
         if (label.equals(NO_SINGLE_VALUE)) throw new MalformedException(field.name() + " must be a single value");
+        if (field.type().equals(Type.VARCHAR)) return label;
         // A program wrote it, so a point is a decimal point.
         return field.type().equals(Type.DOUBLE) || field.type().kind() == Type.Kind.DECIMAL
                 ? finite(TextValues.plainNumber(label))

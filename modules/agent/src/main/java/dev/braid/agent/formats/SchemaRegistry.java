@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -32,7 +33,7 @@ public final class SchemaRegistry {
 
     private final URI address;
     private final @Nullable String userAndPassword;
-    private final Map<Integer, Schema> schemas = new HashMap<>();
+    private final Map<Object, Schema> schemas = new HashMap<>();
 
     public SchemaRegistry(URI address, @Nullable String userAndPassword) {
         if (!String.valueOf(address.getScheme()).matches("https?") || address.getUserInfo() != null)
@@ -41,11 +42,12 @@ public final class SchemaRegistry {
         this.userAndPassword = userAndPassword;
     }
 
-    Schema schema(int id, Format.Sink sink) throws IOException {
+    /** @param id a number, or a {@link UUID} */
+    Schema schema(Object id, Format.Sink sink) throws IOException {
         if (schemas.get(id) instanceof Schema known) return known;
         if (schemas.size() == MOST_SCHEMAS) schemas.clear();
-        Schema schema =
-                parse("schemas/ids/" + id, new Schema.Parser(NameValidator.NO_VALIDATION), new HashSet<>(), sink);
+        String path = (id instanceof UUID ? "schemas/guids/" : "schemas/ids/") + id;
+        Schema schema = parse(path, new Schema.Parser(NameValidator.NO_VALIDATION), new HashSet<>(), sink);
         schemas.put(id, schema);
         return schema;
     }
@@ -56,8 +58,9 @@ public final class SchemaRegistry {
             throw new MalformedException("the registry's " + path + " is not Avro");
         for (JsonNode reference : reply.path("references")) {
             String subject = URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8);
+            // Old records outlive the subjects that they were written with.
             String its = "subjects/" + subject.replace("+", "%20") + "/versions/"
-                    + reference.path("version").asInt();
+                    + reference.path("version").asInt() + "?deleted=true";
             if (seen.size() < MOST_SCHEMAS && seen.add(its)) parse(its, parser, seen, sink);
         }
         try {

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a topic's committed records, from given places on, and the place that each leads to. */
@@ -135,6 +136,11 @@ final class TopicRows {
                 @Override
                 public boolean isLive() {
                     return true;
+                }
+
+                @Override
+                public byte @Nullable [] header(String name) {
+                    return record.headers().lastHeader(name) instanceof Header header ? header.value() : null;
                 }
 
                 @Override

@@ -15,6 +15,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -55,9 +57,16 @@ class AvroTest {
         public void bad(MalformedException cause) {
             got.add(cause.getMessage());
         }
+
+        @Override
+        public byte[] header(String name) {
+            return headers.get(name);
+        }
     };
+    private Map<String, byte[]> headers = Map.of();
     private HttpServer registry;
     private JsonLines objects;
+    private SchemaRegistry schemas;
     private Avro avro;
     private int outage;
 
@@ -66,6 +75,8 @@ class AvroTest {
         Map<String, ?> pages = Map.of(
                 "/r/schemas/ids/7",
                 Map.of("schema", PING, "references", List.of(Map.of("subject", "a b", "version", 2))),
+                "/r/schemas/guids/89791762-2336-4186-9674-299b90a802e2",
+                Map.of("schema", RESULT),
                 "/r/subjects/a b/versions/2",
                 Map.of("schema", RESULT));
         registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
@@ -79,10 +90,9 @@ class AvroTest {
                 Schema.parse("ts TIMESTAMP, kind VARCHAR, share DOUBLE, ttl BIGINT, rtt DECIMAL(18, 2), hop VARCHAR"),
                 new TextValues(null, ZoneOffset.UTC, true),
                 Map.of("ttl", "/tags/ttl?", "rtt", "/result/rtt", "hop", "/result/hops/1"));
-        avro = new Avro(
-                new SchemaRegistry(
-                        URI.create("http://127.0.0.1:" + registry.getAddress().getPort() + "/r"), "u:p"),
-                objects);
+        schemas = new SchemaRegistry(
+                URI.create("http://127.0.0.1:" + registry.getAddress().getPort() + "/r"), "u:p");
+        avro = new Avro(schemas, objects);
     }
 
     @AfterEach
@@ -96,6 +106,17 @@ class AvroTest {
         avro.read(record(ANSWERED), sink);
         avro.read(record(HEAD + "\"tags\": {}, \"result\": null}"), sink);
         assertThat(got).containsExactly("[1500, udp, 0.1, -7, 2.57, é]", "[1500, udp, 0.1, null, null, null]");
+    }
+
+    @Test
+    void aSchemaMayBeNamedInAHeader() throws IOException {
+        byte[] framed = record(ANSWERED);
+        headers = Map.of("__value_schema_id", Arrays.copyOf(framed, 5));
+        avro.read(Arrays.copyOfRange(framed, 5, framed.length), sink);
+        headers = Map.of("__value_schema_id", HexFormat.of().parseHex("0189791762233641869674299b90a802e2"));
+        new Avro(schemas, new JsonLines(Schema.parse("rtt DECIMAL(18, 2)"), new TextValues(null, ZoneOffset.UTC, true)))
+                .read(new byte[] {2, 9, 0}, sink);
+        assertThat(got).containsExactly("[1500, udp, 0.1, -7, 2.57, é]", "[0.09]");
     }
 
     @Test
