@@ -95,6 +95,11 @@ The run with the cut failed the lab's check all the same. Over two minutes after
 
 **180 processes were not measured:** that run takes longer than the quiet machine allows. With 5.6 nodes on each core, 0.84 CPU-seconds a node come to nearly 5 s before any backlog, so I expect more than five late windows there.
 
+## On 180 processes
+
+**The question.** Under Lanternet's whole load, does going node by node make no window late, and a switch at most five, and is nothing lost when nodes, the placer and the command are killed or a site is cut off?
+One machine can't answer it: 180 nodes take 97 GB, a standby beside each doubles that, and on 32 cores the switch would measure the queue for a core. So it needs separate machines, with a little over a core for each node.
+
 ## What is left
 
 - The check reads what the conversion reads, and plans every query. It doesn't read the logs through.
