@@ -25,6 +25,7 @@ import dev.braid.control.placer.Placer;
 import dev.braid.control.upgrade.Succession;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Pledger;
+import dev.braid.control.witness.Predecessors;
 import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.Planner;
@@ -70,6 +71,7 @@ public final class ControlPlane implements Control {
     private final Bootstrap bootstrap;
     private final Pledger pledger;
     private final Witness witness;
+    private final Predecessors predecessors;
     private final Succession succession;
     private final ReportBuilder reportBuilder;
     private final Reporter reporter;
@@ -120,9 +122,10 @@ public final class ControlPlane implements Control {
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
         Releases releases = platform.host().releases();
-        succession = new Succession(loop, channel, store, releases, this::handOver, this::reportSoon);
+        predecessors = new Predecessors(loop, self, releases.inherited());
+        succession = new Succession(loop, channel, store, releases, () -> handOver(ceilings), this::reportSoon);
         reportBuilder = new ReportBuilder(
-                platform, self, routes, ingest, replicas, results, witness, succession, this::warnings);
+                platform, self, routes, ingest, replicas, results, witness, predecessors, succession, this::warnings);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
         quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
@@ -276,10 +279,12 @@ public final class ControlPlane implements Control {
         succession.heardOf(release, protocol);
     }
 
-    private void handOver() {
+    private void handOver(Ceilings ceilings) {
         parts.ingest().handOver(logs -> {
             var merged = new TreeSet<>(logs);
             if (catalogAcceptor.remembersAll()) merged.add(CatalogAcceptor.PART);
+            if (catalog != null)
+                merged.addAll(predecessors.lines(store.state(), ceilings, parts.replicas(), parts.results()));
             parts.releases().handOver(merged);
         });
     }

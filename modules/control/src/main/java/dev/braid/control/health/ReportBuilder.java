@@ -10,6 +10,8 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.upgrade.Succession;
+import dev.braid.control.witness.Predecessors;
+import dev.braid.control.witness.Testimony;
 import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
@@ -48,6 +50,7 @@ public final class ReportBuilder {
     private final Replicas replicas;
     private final Results results;
     private final Witness witness;
+    private final Predecessors predecessors;
     private final Succession succession;
     private final Supplier<List<Warning>> ownWarnings;
     private final long heapBytes;
@@ -74,6 +77,7 @@ public final class ReportBuilder {
             Replicas replicas,
             Results results,
             Witness witness,
+            Predecessors predecessors,
             Succession succession,
             Supplier<List<Warning>> ownWarnings) {
         heapBytes = platform.loop().heap().bytes();
@@ -84,6 +88,7 @@ public final class ReportBuilder {
         this.replicas = replicas;
         this.results = results;
         this.witness = witness;
+        this.predecessors = predecessors;
         this.succession = succession;
         this.ownWarnings = ownWarnings;
         startNanos = platform.loop().nanos();
@@ -202,7 +207,7 @@ public final class ReportBuilder {
                 Seconds.toMillis(stalls.meanNanos()),
                 heapBytes,
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
-                witness.testimonies(),
+                testimonies(reports),
                 replicas.roomForSiteStages(),
                 notStoring,
                 keptFrom,
@@ -220,6 +225,12 @@ public final class ReportBuilder {
                         .filter(TrioState::awaitsALease)
                         .map(TrioState::trio)
                         .toList());
+    }
+
+    private List<Testimony> testimonies(List<Replicas.Report> reports) {
+        var testimonies = new ArrayList<>(witness.testimonies());
+        if (predecessors.isRemembered()) testimonies.add(predecessors.testimony(reports));
+        return testimonies;
     }
 
     private NodeReport.BucketNews newsOf(TrioState trio) {

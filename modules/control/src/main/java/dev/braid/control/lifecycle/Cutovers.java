@@ -257,8 +257,12 @@ final class Cutovers {
                                 .allMatch(query -> Dataflow.guards(state.topology(), query, sites.getFirst())));
     }
 
-    /** Any one mate may have let the node go on, so it takes the word of all. Empty if that can't be had. */
+    /** A successor speaks for itself. Otherwise any one mate may have let the node go on, so it takes the word of all. Empty if that can't be had. */
     private List<Testimony> testimonies(ClusterState state, List<Query> ending, NodeId node, long window) {
+        if (view.report(node) instanceof NodeReport own
+                && own.testimony(node) instanceof Testimony inherited
+                && inherited.firstWindow(reportedMillis(node)) <= window + leastLateness(ending))
+            return List.of(inherited);
         if (!ending.stream().allMatch(query -> Ceilings.binds(state.topology(), query, node))) return List.of();
         var testimonies = new ArrayList<Testimony>();
         for (NodeId mate : ReportGroups.matesOf(node, state.topology())) {

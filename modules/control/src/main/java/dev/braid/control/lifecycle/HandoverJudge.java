@@ -101,8 +101,12 @@ public final class HandoverJudge {
     /** Empty until all who count have confirmed the hold, and while consoles might disagree with a successor. */
     OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = state.epochs(handover.name());
-        if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
-            return OptionalLong.empty();
+        // No site can be left out until an upgrade's handover has ended, so that must not wait for one.
+        Set<String> awaited =
+                handover.isReplan() && chain.getLast().plan().options().leavesSitesOut()
+                        ? Set.of()
+                        : awaitedSites(state, chain, handover.silentSites());
+        if (!cutovers.isConfirmed(state, chain, handover, awaited)) return OptionalLong.empty();
         if (handover.purpose() instanceof Handover.Stop) return endOfFailed(state, chain, handover);
         boolean doubted = handover.urgent()
                 && !isForced(state, handover)

@@ -126,6 +126,13 @@ public final class Ceilings implements Gate {
                         == Zones.variant(Objects.requireNonNull(topology), epoch, partition.stage(), partition.zone()));
     }
 
+    /** For each partition, the first window that this process has not passed on. */
+    Map<Partition, Long> given() {
+        var given = new LinkedHashMap<Partition, Long>();
+        ceilings.forEach((partition, ceiling) -> given.put(partition, ceiling.given));
+        return given;
+    }
+
     boolean isBound() {
         return !bound.isEmpty();
     }

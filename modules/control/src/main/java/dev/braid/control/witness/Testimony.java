@@ -9,7 +9,7 @@ import dev.braid.wire.WireWriter;
 import java.util.Map;
 
 /**
- * What a node knows of the pledges of a site mate that has fallen silent or restarted.
+ * What a node knows of the pledges of a site mate that has fallen silent or restarted, or of its own {@link Predecessors}.
  *
  * @param watchedMillis for how long the witness has kept them
  * @param ceilings the highest that stand, over all the mate's lives in that time

@@ -25,7 +25,7 @@ public final class Witness {
     private static final long SILENT_NANOS = Seconds.nanos(2.5);
 
     /** Testimony takes room in every report, so a restarted mate's ends when any stall has long been dealt with. */
-    private static final long RESTARTED_NANOS = Seconds.nanos(3600);
+    static final long RESTARTED_NANOS = Seconds.nanos(3600);
 
     private static final class Mate {
         final long sinceNanos;
