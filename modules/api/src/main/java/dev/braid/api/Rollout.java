@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,16 +65,27 @@ final class Rollout {
     private final StopCheck stopCheck;
     private @Nullable Wave wave;
     private int turn;
+    private long frozenUntilNanos;
 
     Rollout(ControlParts context, StopCheck stopCheck) {
         this.context = context;
         this.stopCheck = stopCheck;
         view = context.view();
         channel = context.channel();
+        frozenUntilNanos = context.loop().nanos();
     }
 
     void advance(Call call) {
         new Step(call).take();
+    }
+
+    /** Queries that kept changing would keep a switch from ever coming, so they wait for the standbys' last check. */
+    Consumer<Call> unlessChecking(Consumer<Call> change) {
+        return call -> {
+            if (context.loop().nanos() - frozenUntilNanos < 0)
+                throw new Refusal(503, "the next release is checking the queries; try again in a moment");
+            change.accept(call);
+        };
     }
 
     private final class Step {
@@ -115,7 +127,11 @@ final class Rollout {
             else if (awaitsWave()) return;
             else if (!refusals.isEmpty()) end("refused", refusals);
             else if (!unready.isEmpty()) prepare(unready);
-            else if (!unheard.isEmpty()) answer("waiting", List.of("no word yet from " + unheard));
+            else if (!unheard.isEmpty())
+                answer(
+                        "waiting",
+                        List.of("no word yet from "
+                                + (unheard.size() > MOST_NOTES ? unheard.size() + " nodes" : unheard)));
             else if (left.isEmpty()) answer("done", List.of());
             else chooseWay();
         }
@@ -156,16 +172,21 @@ final class Rollout {
                 if (standbyOf(node, Stage.PREPARING) != null) busy.merge(view.machineOf(node), 1, Integer::sum);
             for (NodeId node : unready) {
                 int cores = Objects.requireNonNull(view.report(node)).hardware().machineCores();
-                if (standbyOf(node, Stage.PREPARING) == null
+                if (readinessOf(node) == null
                         && busy.merge(view.machineOf(node), 1, Integer::sum)
                                 <= Math.max(1, cores / CORES_FOR_A_STANDBY))
                     channel.send(
-                            node,
-                            channel.start(MessageKind.PREPARE_RELEASE)
-                                    .text(release)
-                                    .i64(queries));
+                            node, channel.start(MessageKind.PREPARE_RELEASE).text(release));
             }
-            answer("preparing", List.of());
+            boolean areWarm = unready.stream()
+                    .allMatch(node -> readinessOf(node) instanceof Readiness readiness
+                            && readiness.standby().formats() != null);
+            if (areWarm) frozenUntilNanos = context.loop().nanos() + LAPSED_NANOS;
+            answer(
+                    "preparing",
+                    areWarm
+                            ? List.of("the queries have changed, so they are checked again, and can't change meanwhile")
+                            : List.of());
         }
 
         private void chooseWay() {

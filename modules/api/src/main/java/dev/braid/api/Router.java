@@ -268,17 +268,21 @@ public final class Router implements Api {
         add("GET routes?site", Where.PLACER_IF_ANY, network::routes);
         var stops = new StopCheck(context);
         add("GET ok-to-stop?nodes", Where.PLACER, stops::check);
-        add("POST upgrade?dry_run&force", Where.PLACER, new Rollout(context, stops)::advance);
+        var rollout = new Rollout(context, stops);
+        add("POST upgrade?dry_run&force", Where.PLACER, rollout::advance);
 
         var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
-        add("POST queries?from&dry_run&force&version", Where.PLACER, call -> queries.apply(call, false));
+        add(
+                "POST queries?from&dry_run&force&version",
+                Where.PLACER,
+                rollout.unlessChecking(call -> queries.apply(call, false)));
         add(
                 "POST sql?from&dry_run&force&version",
                 Where.PLACER,
-                call -> queries.apply(call, call.caller().isAdmin()));
-        add("DELETE queries/*", Where.PLACER, queries::drop);
+                rollout.unlessChecking(call -> queries.apply(call, call.caller().isAdmin())));
+        add("DELETE queries/*", Where.PLACER, rollout.unlessChecking(queries::drop));
         add("PUT priorities/*", Where.PLACER, queries::setPriority);
         add("PUT slices/*", Where.PLACER, queries::orderSlices);
         add("POST explain", Where.PLACER, explanations::ofScript);

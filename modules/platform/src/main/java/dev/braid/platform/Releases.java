@@ -19,12 +19,16 @@ public interface Releases {
     }
 
     /**
-     * @param formats known once it is ready
+     * @param formats known once it has been ready
      * @param notes what it would do to queries, or why it refuses
      */
     record Standby(String version, Stage stage, @Nullable Formats formats, List<String> notes) {
         public static Standby preparing(String version) {
             return new Standby(version, Stage.PREPARING, null, List.of());
+        }
+
+        public Standby checkingAgain() {
+            return new Standby(version, Stage.PREPARING, formats, notes);
         }
 
         public static Standby refused(String version, String reason) {
@@ -52,6 +56,9 @@ public interface Releases {
 
     /** Starts a standby of a release that an operator has staged, in place of any other. */
     default void prepare(String version) {}
+
+    /** Has a ready standby check the data again, which takes it far less time than a start. */
+    default void checkAgain() {}
 
     /** Null if none has been started, or it was dismissed. */
     default @Nullable Standby standby() {

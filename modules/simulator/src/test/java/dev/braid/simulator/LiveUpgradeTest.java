@@ -40,6 +40,10 @@ class LiveUpgradeTest extends OutageScenario {
         return LongStream.rangeClosed(1, Long.getLong("upgrade.seeds", 6));
     }
 
+    static LongStream fewSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("upgrade.seeds", 2));
+    }
+
     @Test
     void equalNumbersGoOutNodeByNodeAndBackWithNoLateWindow() {
         begin(1);
@@ -120,6 +124,62 @@ class LiveUpgradeTest extends OutageScenario {
         checkAll();
     }
 
+    /** Results stand still before the nodes start, and no witness outlives that. */
+    @Test
+    void aSiteThatIsCutOffAtTheCommitIsLeftOut() {
+        commitSwitch(6);
+        Runnable heal = cut("s4");
+        assertThat(millisUntilLiveWithout("s4")).isLessThan(15_000);
+        heal.run();
+        awaitAllSites(120);
+        checkAll();
+    }
+
+    /** The consoles of s0 or s1 may have had a window that the others lack. Then that site must be waited for. */
+    @ParameterizedTest
+    @MethodSource("fewSeeds")
+    void consolesAgreeWheneverASiteIsCutOffInASwitch(long seed) {
+        commitSwitch(seed);
+        run(random.nextDouble(6));
+        Runnable heal = cut("s" + seed % 3);
+        run(25);
+        heal.run();
+        awaitAllSites(120);
+        checkAll();
+    }
+
+    @Test
+    void aSwitchMakesFewWindowsLateThoughASiteIsCutOffThroughout() {
+        begin(7);
+        Runnable heal = cut("s4");
+        run(30);
+        long from = now();
+        upgrade("POST upgrade", NEXT);
+        run(60);
+        assertThat(deliveries.lateFrom(from)).hasSizeLessThan(5 * consoles.size());
+        heal.run();
+        awaitAllSites(120);
+        assertThat(running(Release.VERSION)).isEmpty();
+        checkAll();
+    }
+
+    @Test
+    void aSwitchComesThoughQueriesKeepChanging() {
+        begin(8);
+        world.machines().forEach(machine -> machine.releases.prepareMillis = 10_000);
+        for (long end = now() + 30; running(NEXT).isEmpty(); step("POST upgrade", NEXT)) {
+            assertThat(now()).isLessThan(end);
+            send(
+                    "s0-1",
+                    "POST queries",
+                    "CREATE QUERY q" + world.millis() + " AS SELECT COUNT(*) AS n FROM route_changes;");
+        }
+        run(20);
+        assertThat(running(Release.VERSION)).isEmpty();
+        assertThat(cluster.catalog().queries()).hasSizeGreaterThan(8);
+        checkAll();
+    }
+
     /** Any node may take the request, and the caller comes and goes. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -158,6 +218,12 @@ class LiveUpgradeTest extends OutageScenario {
             machine.releases.prepareMillis = random.nextLong(500, 4000);
             machine.releases.handOverMillis = random.nextLong(100, 600);
         }
+    }
+
+    private void commitSwitch(long seed) {
+        begin(seed);
+        run(35); // While a cluster forms, no site is left out.
+        while (!step("POST upgrade", NEXT).path("stage").asText().equals("switching")) run(0.5);
     }
 
     private JsonNode upgrade(String line, String release, String... canaries) {

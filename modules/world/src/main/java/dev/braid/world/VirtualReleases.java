@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine's releases. They all have the same code, and differ only in the numbers that they show. */
 public final class VirtualReleases implements Releases {
+    private static final long CHECK_MILLIS = 1500;
+
     /** What an operator has put on the machine, by version. */
     public final Map<String, Formats> staged = new HashMap<>(Map.of(Release.VERSION, Formats.OWN));
 
@@ -24,7 +26,7 @@ public final class VirtualReleases implements Releases {
     private Formats formats = Formats.OWN;
     private Set<String> inherited = Set.of();
     private @Nullable String preparing;
-    private long readyAtMillis;
+    private long readyAtMillis, checkedAtMillis;
     private long ends;
 
     VirtualReleases(World world, Machine machine) {
@@ -54,12 +56,17 @@ public final class VirtualReleases implements Releases {
     }
 
     @Override
+    public void checkAgain() {
+        checkedAtMillis = world.millis() + CHECK_MILLIS;
+    }
+
+    @Override
     public @Nullable Standby standby() {
         if (preparing == null) return null;
         if (!(staged.get(preparing) instanceof Formats found)) return Standby.refused(preparing, "it is not staged");
-        return world.millis() < readyAtMillis
-                ? Standby.preparing(preparing)
-                : new Standby(preparing, Stage.READY, found, List.of());
+        if (world.millis() < readyAtMillis) return Standby.preparing(preparing);
+        return new Standby(
+                preparing, world.millis() < checkedAtMillis ? Stage.PREPARING : Stage.READY, found, List.of());
     }
 
     @Override

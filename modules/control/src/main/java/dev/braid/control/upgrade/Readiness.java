@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 /**
  * What a node reports of its standby.
  *
- * @param checked stands for the queries that the catalog had when the standby began
+ * @param checked stands for the queries that the catalog had when the standby began its last check
  */
 public record Readiness(Releases.Standby standby, long checked) {
     public static long queriesOf(ClusterState state) {

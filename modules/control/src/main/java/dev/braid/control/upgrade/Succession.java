@@ -62,9 +62,7 @@ public final class Succession {
         this.releases = releases;
         this.handOver = handOver;
         this.changed = changed;
-        channel.on(
-                MessageKind.PREPARE_RELEASE,
-                order -> prepare(order.body().text(), order.body().i64()));
+        channel.on(MessageKind.PREPARE_RELEASE, order -> prepare(order.body().text()));
         channel.on(MessageKind.DISMISS_RELEASE, _ -> {
             ordered = null;
             step();
@@ -105,11 +103,10 @@ public final class Succession {
         step();
     }
 
-    private void prepare(String version, long queries) {
+    private void prepare(String version) {
         if (!Releases.isVersion(version) || version.equals(releases.version())) return;
         ordered = version;
         orderedNanos = loop.nanos();
-        if (standby != null && checked != queries && queries() == queries) dismiss();
         step();
     }
 
@@ -134,6 +131,13 @@ public final class Succession {
         if (standby == null) {
             checked = queries();
             releases.prepare(wanted);
+        } else if (due == null
+                && readyFormats() instanceof Formats theirs
+                && !theirs.equals(releases.formats())
+                && store.durable()
+                && checked != queries()) {
+            checked = queries();
+            releases.checkAgain();
         }
         note(Objects.requireNonNullElse(releases.standby(), Standby.refused(wanted, "this node can't hand over")));
         long waitNanos = due == null ? LOOK_NANOS : dueNanos - loop.nanos();

@@ -43,6 +43,15 @@ record HandoverFiles(Path directory) {
                 lines.subList(5, lines.size()));
     }
 
+    /** The standby then checks the data again, and writes another. */
+    void withdrawVerdict() throws IOException {
+        Files.delete(directory.resolve(VERDICT));
+    }
+
+    boolean hasVerdict() {
+        return Files.exists(directory.resolve(VERDICT));
+    }
+
     /** A node's last act. Without it, the standby doesn't take over. */
     void writeMerged(Set<String> parts) throws IOException {
         write(MERGED, parts);

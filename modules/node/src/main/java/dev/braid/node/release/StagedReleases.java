@@ -62,6 +62,16 @@ public final class StagedReleases implements Releases {
     }
 
     @Override
+    public void checkAgain() {
+        standby = Objects.requireNonNull(standby).checkingAgain();
+        try {
+            Objects.requireNonNull(started).files.withdrawVerdict();
+        } catch (IOException cause) {
+            refuse(cause.getMessage());
+        }
+    }
+
+    @Override
     public @Nullable Standby standby() {
         if (started == null || standby == null) return standby;
         boolean isAlive = started.process.isAlive();

@@ -28,12 +28,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,8 @@ public final class Successor {
         ClusterFile.Bind read() throws IOException;
     }
 
+    private record Checked(ClusterFile.Bind ports, Standby verdict) {}
+
     private final HandoverFiles files;
     private final Path data;
 
@@ -73,15 +76,7 @@ public final class Successor {
         Thread.ofPlatform().daemon().name("lock").start(turn);
         // The conversion then finds its plans made.
         var planner = new CachingPlanner();
-        ClusterFile.Bind ports;
-        List<String> notes;
-        try {
-            ports = settings.read();
-            notes = Upgrade.check(data, planner);
-        } catch (IOException | MalformedException refusal) {
-            files.writeVerdict(Standby.refused(Release.VERSION, String.valueOf(refusal.getMessage())));
-            throw refusal;
-        }
+        Checked checked = check(settings, planner);
         try (var loop = new NettyLoop(Sockets.best(), Fatal::halt)) {
             loop.execute(() -> warmUp.start(loop));
             while (!CompletableFuture.supplyAsync(warmUp::isOver, loop::execute).join()) Thread.sleep(LOOK_MILLIS);
@@ -92,17 +87,42 @@ public final class Successor {
         } catch (IOException | RuntimeException failure) {
             LOG.warn("The standby is less warm, since its rehearsal failed: {}", failure.toString());
         }
-        files.writeVerdict(new Standby(Release.VERSION, Stage.READY, Formats.OWN, notes));
+        files.writeVerdict(checked.verdict);
+        while (!isOver(turn))
+            if (!files.hasVerdict()) {
+                checked = check(settings, planner);
+                files.writeVerdict(checked.verdict);
+            }
         try (var _ = turn.get()) {
             Set<String> merged = Set.copyOf(Objects.requireNonNull(files.readMerged()));
             files.delete();
             LOG.info("Braid {} takes over", Release.VERSION);
             Upgrade.run(data, planner, this::mark);
-            awaitPorts(ports);
+            awaitPorts(checked.ports);
             return merged;
         } catch (ExecutionException failure) {
             throw new IOException(failure.getCause());
         }
+    }
+
+    private Checked check(Settings settings, CachingPlanner planner) throws IOException {
+        try {
+            return new Checked(
+                    settings.read(),
+                    new Standby(Release.VERSION, Stage.READY, Formats.OWN, Upgrade.check(data, planner)));
+        } catch (IOException | MalformedException refusal) {
+            files.writeVerdict(Standby.refused(Release.VERSION, String.valueOf(refusal.getMessage())));
+            throw refusal;
+        }
+    }
+
+    private static boolean isOver(FutureTask<?> task) throws InterruptedException {
+        try {
+            task.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The caller reads the outcome.
+        }
+        return task.isDone();
     }
 
     /** A node that dies takes its standby with it, or its keeper would wait for that. */
