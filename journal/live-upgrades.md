@@ -100,6 +100,8 @@ The run with the cut failed the lab's check all the same. Over two minutes after
 **The question.** Under Lanternet's whole load, does going node by node make no window late, and a switch at most five, and is nothing lost when nodes, the placer and the command are killed or a site is cut off?
 One machine can't answer it: 180 nodes take 97 GB, a standby beside each doubles that, and on 32 cores the switch would measure the queue for a core. So it needs separate machines, with a little over a core for each node.
 
+**A second question, for the same machines.** In `come-and-go.yaml`, are results live 5 s after a site's loss, and 8 s after three? On 32 cores the lab itself fell behind, so that run's timing said nothing.
+
 ## What is left
 
 - The check reads what the conversion reads, and plans every query. It doesn't read the logs through.
