@@ -75,7 +75,7 @@ def keep_copy(node):
 
 def change_disk(node, disk):
     if disk != "own": c.wipe(node)
-    if disk == "old": subprocess.run(["cp", "-a", node + ".old", c.data(node)], check=True)
+    if disk == "old": subprocess.run(f"cp -a {node}.old {c.data(node)} && sync -f {node}", shell=True, check=True)
 
 
 def twins():

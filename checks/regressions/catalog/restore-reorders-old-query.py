@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A query made by 0.3 has `ORDER BY ABS(v)`, where `v` is both a selected name and an input column. The cluster is upgraded and backed
-up, and the query is dropped and restored. It must give the rows that it gave, or the restore must name it in `problems`.
+"""A query made by 0.3 has `ORDER BY ABS(v)`, where `v` is both a selected name and an input column. The upgrade must be refused, say how
+to mend it, and leave the query running on 0.3. It is then dropped, and restored after the upgrade. It must give the rows that it gave, or the restore must name it in `problems`.
 If it is refused, the problem must say how to mend it. The control's query must be restored.
 --control selects the column by another name. Needs a built 0.3 in $RELEASE_0_3 (default ../release-0.3)."""
-import os, sys, time
 from rig import *
 
 NAME = "d" if CONTROL else "v"
@@ -28,12 +27,26 @@ def test():
     Probe(c, c.at["ams"][:3], "ams-probe", lambda: [{"k": 1, "v": 10}, {"k": 2, "v": 120}], "m")
     before = rows()
     backups = {"0.3's backup": c.must("catalog")}
-    c.home = new
+    old, c.home = c.home, new
     c.stop()
+    if not CONTROL:
+        c.start(*c.nodes)
+        if not eventually(lambda: len(c.exited()) == 3) or not all(re.search("query worst can't be planned.*another name", c.log(node)) for node in c.nodes):
+            return "the upgrade was not refused with the query's mend"
+        c.stop()
+        c.home = old
+        c.form()
+        if rows() != before:
+            return "the refused upgrade changed the rows"
+        c.must("queries/worst", method="DELETE")
+        time.sleep(10)  # Until every node has stored that.
+        c.stop()
+        c.home = new
     c.form()
     need(eventually(lambda: not c.must("status")["problems"]), "the upgrade did not end")
-    need(rows() == before, "the upgrade itself changed the rows")
-    backups["this release's backup"] = c.must("catalog")
+    if CONTROL:
+        need(rows() == before, "the upgrade itself changed the rows")
+        backups["this release's backup"] = c.must("catalog")
     wrong = []
     for which, backup in backups.items():
         if is_running():
