@@ -4,7 +4,7 @@
 Every window must come once and in order, be the same at all consoles, those at lost sites too, and equal the answer over the sites that it says it
 counts. There are drawn queries, tables, a long window, stacked queries and a dashboard's question. With `orders`, an operator also suspends and resumes sites.
 `rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place.
-`long` has an outage that outlasts the retention. With `mature` it begins after two minutes, so no table may keep a gap. With `lonely`, three regions have one site each."""
+`long` has an outage that outlasts the retention. With `mature` it begins after two minutes, when tables have checkpoints. No table may keep a gap. With `lonely`, three regions have one site each."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
@@ -128,7 +128,7 @@ time.sleep(20)
 judge_answers()
 say("left out at the end:", {name: json.loads(events[-1][1]).get("left_out_sites") for (name, _), events in record.seen.items() if events})
 names_a_site = lambda: {name for (name, _), events in record.seen.items() if events and b"left_out_sites" in events[-1][1]}
-if "mature" in sys.argv and not eventually(lambda: not names_a_site(), 100):
+if not eventually(lambda: not names_a_site(), 100):
     record.wrong.append(f"{names_a_site()} still lack a site's rows")
 if "orders" not in sys.argv and any(b"left_out_sites" in event[1] for (name, _), events in record.seen.items() if name == "waits" for event in events):
     record.wrong.append("a query left a site out without having asked to")

@@ -64,12 +64,7 @@ def summed_table(record, event, sites):
 
 
 def kept_sums(is_table):
-    """A site that counts has all its rows in them. One that is left out has those up to some earlier second.
-    Only an outage that outlasts the retention can leave a gap, and a `partial` window must have named its site."""
-
-    def has_gap(record, site, event):
-        earlier = (json.loads(texts[event["query"]]) for w, texts in record.copies.items() if w <= event["window"] and event["query"] in texts)
-        return not record.replays and any(each.get("partial") and site in each.get("left_out_sites", []) for each in earlier)
+    """A site that counts has all its rows in them. One that is left out has those up to some earlier second."""
 
     def states(record, site, end):
         sums, found = {}, [None]
@@ -84,7 +79,7 @@ def kept_sums(is_table):
         if not record.late:
             got = {row["site"]: list(row.values()) for row in event["rows"]}
             possible = {site: states(record, site, event["window"] + (not is_table)) for site in sorted(record.c.at)}
-            return list(filter(None, (got.get(site) if site not in sites and (got.get(site) in its or has_gap(record, site, event)) else its[-1] for site, its in possible.items())))
+            return list(filter(None, (got.get(site) if site not in sites and got.get(site) in its else its[-1] for site, its in possible.items())))
 
     return answer
 

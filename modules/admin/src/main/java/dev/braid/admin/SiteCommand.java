@@ -88,7 +88,7 @@ public final class SiteCommand extends CommandGroup {
             @Option(
                             names = "--force",
                             description =
-                                    "Goes ahead even if consoles may disagree about the windows at the cut, or a table keeps the sites' rows.")
+                                    "Goes ahead even if consoles may disagree about the windows at the cut, and lets the input go that tables over sums need for the sites' return.")
                     boolean force)
             throws IOException {
         cluster.avoid(names);

@@ -17,9 +17,11 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.CheckpointHolders;
+import dev.braid.control.table.Rewinds;
 import dev.braid.operators.plan.QueryGraph;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -101,6 +103,7 @@ final class Diagnosis {
             lastReplicas();
             consoles();
             running.forEach(this::unfinishedResumes);
+            state.topology().sites().forEach(site -> inputHeldFor(site.name()));
             state.topology().sites().forEach(this::unopened);
             state.topology().sites().forEach(this::unfinishedReseating);
             if (state.catalog().spansMachines()) state.topology().trios().forEach(this::sharedMachine);
@@ -177,6 +180,28 @@ final class Diagnosis {
                         "Its windows leave out " + site,
                         "Start those nodes. If their disks are lost, start them on empty ones or remove them with --force; the table then lacks those rows");
         }
+    }
+
+    private void inputHeldFor(String site) {
+        if (state.hasGivenUp(site)) return;
+        var rewinds = new Rewinds(view, state);
+        long due = state.oldestInput(Windows.of(view.millis()));
+        List<String> queries = running.stream()
+                .filter(query -> query.isOpen() && query.leftOutSites().contains(site))
+                .filter(query ->
+                        rewinds.reservesFor(query, site).stream().anyMatch(reserve -> reserve.inputFromWindow() < due)
+                                || rewinds.toCome(query, site).stream().anyMatch(need -> need.fromWindow() < due))
+                .map(Query::name)
+                .toList();
+        if (!queries.isEmpty())
+            add(
+                    "input-held",
+                    "Logs keep batches past their time, so that the tables of " + some(queries) + " get the rows of "
+                            + site + " when it returns",
+                    0,
+                    "They grow until then, and a site whose disks are full refuses batches",
+                    "Bring the site back, and give any full disks more room. `braid site suspend " + site
+                            + " --force` gives those rows up");
     }
 
     private void unopened(Site site) {

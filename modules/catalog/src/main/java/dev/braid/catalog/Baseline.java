@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputFromWindow the oldest input that those changes depend on
  * @param regional whether each region's checkpoints have just its own keys. Those of a region that is left out stay for its return.
  * @param lackingSites it lacks some of their rows, sorted
+ * @param skippedSites those of them whose present absence it has passed. An earlier baseline may still bring those rows back.
  * @param replayable whether its version would come to the same rows from the table's beginning
  * @param rewinds the regions that start earlier than the rest
  * @param missed what its version's first baseline lacked. Later ones keep it, since a frame must never change.
@@ -28,12 +29,14 @@ public record Baseline(
         boolean regional,
         List<Checkpoint> checkpoints,
         List<String> lackingSites,
+        List<String> skippedSites,
         boolean replayable,
         List<Rewind> rewinds,
         @Nullable MissedArrivals missed) {
     public Baseline {
         // Release 0.5 stored none.
         rewinds = Objects.requireNonNullElse(rewinds, List.of());
+        skippedSites = Objects.requireNonNullElse(skippedSites, lackingSites);
     }
 
     /**
@@ -64,7 +67,16 @@ public record Baseline(
     /** The table while it was empty. */
     public static Baseline beginning(Table table, boolean regional) {
         return new Baseline(
-                table.firstSeenIn(), 0, table.inputFromWindow(), regional, List.of(), List.of(), true, List.of(), null);
+                table.firstSeenIn(),
+                0,
+                table.inputFromWindow(),
+                regional,
+                List.of(),
+                List.of(),
+                List.of(),
+                true,
+                List.of(),
+                null);
     }
 
     public boolean isBeginning() {
@@ -86,6 +98,7 @@ public record Baseline(
                 regional,
                 changed,
                 lackingSites,
+                skippedSites,
                 replayable,
                 rewinds,
                 missed);
@@ -102,6 +115,7 @@ public record Baseline(
                         regional,
                         checkpoints,
                         lackingSites,
+                        skippedSites,
                         replayable,
                         List.of(),
                         missed);
@@ -120,6 +134,7 @@ public record Baseline(
                 regional,
                 checkpoints,
                 lackingSites.stream().filter(site -> !sites.contains(site)).toList(),
+                skippedSites.stream().filter(site -> !sites.contains(site)).toList(),
                 false,
                 Stream.concat(rewinds.stream().filter(old -> !old.region().equals(added.region())), Stream.of(added))
                         .toList(),
@@ -133,24 +148,39 @@ public record Baseline(
                 .sorted()
                 .toList();
         return new Baseline(
-                fromWindow, rightFromWindow, inputFromWindow, regional, checkpoints, all, false, rewinds, missed);
+                fromWindow,
+                rightFromWindow,
+                inputFromWindow,
+                regional,
+                checkpoints,
+                all,
+                skippedSites,
+                false,
+                rewinds,
+                missed);
     }
 
-    /** How many of the sites that count it lacks rows of. */
-    public long lackedBesides(Collection<String> leftOut) {
-        return lackingSites.stream().filter(site -> !leftOut.contains(site)).count();
+    /** Puts first the baseline that gives the most rows of the sites that count. An old gap is no reason to add another. */
+    public static Comparator<Baseline> byGapsBesides(Collection<String> leftOut) {
+        return Comparator.comparingLong((Baseline baseline) -> countBesides(baseline.skippedSites, leftOut))
+                .thenComparingLong(baseline -> countBesides(baseline.lackingSites, leftOut));
+    }
+
+    private static long countBesides(List<String> sites, Collection<String> leftOut) {
+        return sites.stream().filter(site -> !leftOut.contains(site)).count();
     }
 
     /** Puts first the baseline that a site's return would go back to, while the other left-out sites stay away. */
     public static Comparator<Baseline> forReturnOf(String site, List<String> leftOut) {
         List<String> away =
                 leftOut.stream().filter(other -> !other.equals(site)).toList();
-        return Comparator.comparing((Baseline baseline) -> baseline.lackingSites.contains(site))
-                .thenComparingLong(baseline -> baseline.lackedBesides(away))
+        return Comparator.comparing((Baseline baseline) -> baseline.skippedSites.contains(site))
+                .thenComparing(byGapsBesides(away))
                 .thenComparingLong(baseline -> -baseline.fromWindow);
     }
 
-    public Baseline replayable(boolean changed) {
+    /** For a version that leaves these sites out. What it skips of any other is lost by then. */
+    public Baseline asReserve(List<String> leftOut) {
         return new Baseline(
                 fromWindow,
                 rightFromWindow,
@@ -158,7 +188,8 @@ public record Baseline(
                 regional,
                 checkpoints,
                 lackingSites,
-                changed,
+                skippedSites.stream().filter(leftOut::contains).toList(),
+                false,
                 rewinds,
                 missed);
     }
@@ -172,6 +203,7 @@ public record Baseline(
                 regional,
                 checkpoints,
                 lackingSites,
+                skippedSites,
                 false,
                 rewinds.stream()
                         .map(rewind -> rewind.replayingMore(windows, table))
@@ -194,6 +226,7 @@ public record Baseline(
                 regional,
                 checkpoints,
                 lackingSites,
+                skippedSites,
                 replayable && arrivals == null,
                 rewinds,
                 arrivals);

@@ -11,9 +11,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Tables over sums, through outages that overlap and outlast their baselines. {@code -Doutages.seeds=N -Doutages.steps=10} draws more. */
+/**
+ * Tables over sums, through outages that overlap and outlast their baselines. {@code -Doutages.seeds=N -Doutages.steps=10} draws more. With
+ * {@code -Doutages.long=true} they outlast the retention time too, and spare the consoles' sites, whose windows would expire.
+ */
 class DrawnOutagesTest extends OutageScenario {
-    private static final int SITES = 6;
+    private static final boolean LONG = Boolean.getBoolean("outages.long");
+    private static final int SITES = LONG ? 8 : 6;
     private static final String COUNTS = """
             CREATE OR REPLACE QUERY %s WITH (leave_out_after = '%d s') AS
             WITH t AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target)
@@ -37,10 +41,11 @@ class DrawnOutagesTest extends OutageScenario {
     @MethodSource("seeds")
     void everyWindowIsRightAndAllRowsAreBackInTheEnd(long seed) {
         start(seed, SITES, RoutineOutageTest.SQL.replaceFirst("(?s)CREATE QUERY.*", "") + SQL);
+        if (LONG) Requests.ok(cluster, new NodeId("s0-1"), "PUT retention", "{\"retention_s\": 60}");
         var tables = new TableCheck(cluster, deliveries);
         var random = world.forkRandom();
         for (int step = 1; step <= Integer.getInteger("outages.steps", 5); step++) {
-            String site = "s" + random.nextInt(SITES);
+            String site = "s" + random.nextInt(LONG ? 2 : 0, SITES);
             Runnable undo = switch (random.nextInt(6)) {
                 case 0, 1 -> cut(site);
                 case 2 -> switchOff(site);
@@ -63,10 +68,10 @@ class DrawnOutagesTest extends OutageScenario {
                     yield () -> {};
                 }
             };
-            world.after(Duration.ofSeconds(random.nextInt(5, 120)), undo);
+            world.after(Duration.ofSeconds(random.nextInt(5, LONG ? 300 : 120)), undo);
             run(random.nextDouble(1, 60));
         }
-        run(125);
+        run(LONG ? 305 : 125);
         for (int site = 0; site < SITES; site++)
             assertThat(ask("s0-1", "POST sites/s" + site + "/resume").status()).isEqualTo(200);
         awaitAllSites(300);

@@ -85,8 +85,9 @@ class LateResumeTest extends TableScenario {
     }
 
     @Test
-    void aRegionWhoseDisksFillLetsItsInputGoAndTheWindowsSaySo() {
-        suspendForLong(REGIONAL_TABLE);
+    void aRegionThatWasGivenUpLetsItsInputGoWhenItsDisksFillAndTheWindowsSaySo() {
+        start(REGIONAL_TABLE);
+        suspendForLongWith(" force=true");
         List<Machine> members =
                 cluster.ingestNodes(site("s1")).stream().map(cluster::machine).toList();
         long capacityBytes = members.getFirst().disk().capacityBytes;

@@ -33,6 +33,7 @@ class OutageScenario {
     final Deliveries deliveries = new Deliveries();
     final List<Console> consoles = new ArrayList<>();
     final List<SimulatedSource> sources = new ArrayList<>();
+    private final List<Query> expired = new ArrayList<>();
     World world;
     SimulatedCluster cluster;
 
@@ -40,6 +41,11 @@ class OutageScenario {
         world = new World(seed);
         Topology topology = DrawnGeography.ofSize(4 * sites, world.forkRandom());
         cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], sql), PLANNER, 150);
+        // One that goes with its replicas was taken back, so its windows are another's.
+        cluster.onChange((before, after) -> before.queries().stream()
+                .filter(old -> before.placement().ofQuery(old.id()).isEmpty()
+                        && after.queries().stream().noneMatch(query -> query.id() == old.id()))
+                .forEach(expired::add));
         world.machines().forEach(Machine::start);
         run(12);
         for (Site site : topology.sites()) {
@@ -133,6 +139,6 @@ class OutageScenario {
     void checkResults() {
         consoles.forEach(Console::close);
         run(10);
-        new ResultCheck(cluster, sources, deliveries).run();
+        new ResultCheck(cluster, sources, deliveries).run(expired);
     }
 }

@@ -421,7 +421,7 @@ class SiteRepairTest extends TableScenario {
         request("POST sites", json(site("s0"), "\"measurements\", \"route_changes\""));
     }
 
-    private static String json(Site site, String streams) {
+    static String json(Site site, String streams) {
         return "{\"name\": \"%s\", \"region\": \"%s\", \"consoles\": %s, \"location\": [%s, %s], \"streams\": [%s], \"nodes\": %s}"
                 .formatted(
                         site.name(),

@@ -96,6 +96,24 @@ class StartInHistoryTest extends TableScenario {
     }
 
     @Test
+    void aTableOverSumsLeavesNoSiteOutUntilItHasReachedTheLogs() {
+        gatherHistory(SLIDE);
+        readNanos = 900_000_000;
+        Console reader = startInThePast("SELECT COUNT(*) AS n FROM " + DERIVED_TABLE);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        record(10);
+        assertThat(newest("past").leftOutSites()).isEmpty();
+
+        readNanos = 1_000_000;
+        record(150);
+        assertThat(newest("past").leftOutSites()).containsExactly("s2");
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        record(30);
+        assertThat(reader.isLagging()).isFalse();
+        assertThat(deliveries.of("past").lastEntry().getValue().leftOutSites()).isEmpty();
+    }
+
+    @Test
     void aReplacementSumsItsPanesFromHistory() {
         gatherHistory(PANES);
         long first = newest().firstWindow();

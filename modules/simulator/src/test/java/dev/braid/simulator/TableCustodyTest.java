@@ -229,21 +229,26 @@ class TableCustodyTest extends TableScenario {
         assertThat(keysAfter(30)).isEqualTo(keys).isPositive();
     }
 
-    @Test
-    void aTableWhoseOnlySiteIsSuspendedHoldsNoInput() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableWhoseOnlySiteIsSuspendedHoldsNoInputOnceThatIsGivenUp(boolean forced) {
         String table = "LATEST(TABLE away, DESCRIPTOR(ts), DESCRIPTOR(region, target))";
         startScript(
                 "CREATE VIEW away AS SELECT MAX(ts) AS ts, region, target FROM measurements WHERE site = 's2' GROUP BY region, target;"
                         + "CREATE QUERY q AS SELECT (SELECT COUNT(*) FROM " + table
                         + ") + COUNT(*) AS n FROM measurements",
                 PLANNER);
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend force=" + forced, "")).isEqualTo(200);
         keysAfter(10);
-        expire();
+        if (forced) expire();
+        else {
+            assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
+            keysAfter(200);
+        }
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         keysAfter(30);
         assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(baseline().lackingSites()).containsExactly("s2");
+        assertThat(baseline().lackingSites()).isEqualTo(forced ? List.of("s2") : List.of());
     }
 
     @Test

@@ -120,6 +120,7 @@ record WireTables(
                 latest.regional(),
                 checkpoints,
                 origin.lackingSites(),
+                origin.lackingSites(),
                 false,
                 List.of(),
                 null);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placer the member that places replicas and serves operators
  * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
- * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and that tables keep no input for their return past the retention time
+ * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and that tables may lack their rows after a late return
  * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's, or for want of room
  * @param arrivalsFromWindow nothing says when the late rows of earlier windows came, so no query can wait for them. {@link Query#OPEN} stands for the present.
@@ -143,6 +143,14 @@ public record ClusterState(
     public long oldestInput(long presentWindow, long latenessWindows) {
         long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
         return Math.max(Math.max(catalog.firstInput() - latenessWindows, expiredBeforeWindow), kept);
+    }
+
+    /** Whether an operator has said that tables need not keep input for a site's return. */
+    public boolean hasGivenUp(String site) {
+        return forcedSites.contains(site)
+                || catalog.inputs().stream()
+                        .anyMatch(feed -> feed.removed()
+                                && topology().trio(feed.trio()).site().equals(site));
     }
 
     /** Whether some operation waits only for the nodes' next reports. */

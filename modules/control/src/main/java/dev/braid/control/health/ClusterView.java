@@ -388,6 +388,11 @@ public final class ClusterView {
                 : seen.details;
     }
 
+    boolean warns(NodeId node, String code) {
+        return details(node).warnings().stream()
+                .anyMatch(warning -> warning.code().equals(code));
+    }
+
     /** The recent digests of a copy whose partition is being moved. */
     public NavigableMap<Long, Digest> digests(ReplicaId copy, long variant) {
         return digests.getOrDefault(

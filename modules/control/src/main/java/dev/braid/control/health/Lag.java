@@ -20,6 +20,7 @@ import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
@@ -28,6 +29,8 @@ public final class Lag {
     public static final int ON_TIME_WINDOWS = 2;
 
     private static final long TOGETHER_NANOS = Seconds.nanos(1);
+
+    private static final long LEAST_FREE_BYTES = 1L << 30;
 
     private Lag() {}
 
@@ -75,6 +78,26 @@ public final class Lag {
         return reports.size() > trio.members().size() / 2
                 && reports.stream()
                         .anyMatch(report -> report.triosAwaitingLeases().contains(trio.name()));
+    }
+
+    /** Whether so many of its members' disks are full that it refuses batches. */
+    public static boolean isFull(ClusterView view, Trio trio) {
+        return isSo(trio, member -> view.warns(member, "ingest-disk-full"));
+    }
+
+    /** The same, or it soon will. A forecast alone may come from one burst. */
+    public static boolean isFillingUp(ClusterView view, Trio trio) {
+        return isSo(
+                trio,
+                member -> view.warns(member, "ingest-disk-full")
+                        || (view.warns(member, "ingest-disk-filling")
+                                && view.report(member) instanceof NodeReport report
+                                && report.freeDiskBytes() < LEAST_FREE_BYTES));
+    }
+
+    private static boolean isSo(Trio trio, Predicate<NodeId> holds) {
+        return trio.members().stream().filter(holds).count()
+                >= Math.min(2, trio.members().size());
     }
 
     /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */

@@ -225,11 +225,19 @@ public final class QuerySites {
                         ? !keepsUp(state, trio) || probations.lasts(trio.site())
                         : query.trios().contains(trio.name())
                                 && !keepsUp(state, trio)
+                                && !awaitsRoom(view, state, query, trio)
                                 && silentMillis(state, trio) >= options.leaveOutAfterMillis())
                 .map(Trio::site)
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** A table over sums waits for a full trio, since the input that it holds for a left-out one would keep that full. */
+    private static boolean awaitsRoom(ClusterView view, ClusterState state, Query query, Trio trio) {
+        return query.hasUnboundedHistory()
+                && Lag.isFull(view, trio)
+                && !Lag.sealsWithinGrace(view, state.catalog(), trio);
     }
 
     /**
@@ -241,6 +249,11 @@ public final class QuerySites {
         List<String> read = Zones.trios(state.topology(), version.plan());
         // A new text has no tables yet.
         Query newest = Objects.requireNonNullElse(state.newest(version.name()), version);
+        // A return that has begun holds its input until the query has passed it, and an operator could no longer give
+        // that up for room.
+        if (state.triosOf(newest).stream()
+                .anyMatch(trio -> awaitsRoom(view, state, newest, trio)
+                        && !state.suspendedSites().contains(trio.site()))) return version.leftOutSites();
         var holders = new CheckpointHolders(view, state);
         var sites = new ArrayList<String>();
         for (TrioInput feed : state.catalog().inputs()) {

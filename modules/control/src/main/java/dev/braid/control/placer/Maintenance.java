@@ -3,12 +3,10 @@ package dev.braid.control.placer;
 import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.catalog.TableUse;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.ClusterFile;
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -20,7 +18,6 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.Baselines;
 import dev.braid.control.table.Rewinds;
-import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
@@ -35,8 +32,6 @@ import java.util.function.Predicate;
 /** Says how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
-
-    private static final long LEAST_FREE_BYTES = 1L << 30;
 
     private final ClusterView view;
 
@@ -107,7 +102,7 @@ final class Maintenance {
                                 .noneMatch(old -> old.table().equals(use.table())));
     }
 
-    /** A region that is away, like a query that nobody mends, holds its logs only while they have room. */
+    /** A region that was given up, like a query that nobody mends, holds its logs only while they have room. */
     private void holdForRewinds(ClusterState state, Draft draft) {
         for (Query version : draft.queries) {
             boolean isNew = state.findQuery(version.id()) == null;
@@ -118,14 +113,16 @@ final class Maintenance {
         }
         for (Query version : state.catalog().queries())
             if (version.hasUnboundedHistory() && state.catalog().keepsTables(version))
-                for (Rewinds.Need need : new Rewinds(view, state).toCome(version))
-                    if (canKeep(state, need)) draft.holdInput(need.trio(), need.fromWindow());
+                for (String site : version.leftOutSites())
+                    for (Rewinds.Need need : new Rewinds(view, state).toCome(version, site))
+                        if (isOwed(state, version, site) || canKeep(state, need))
+                            draft.holdInput(need.trio(), need.fromWindow());
     }
 
     private boolean canKeep(ClusterState state, Rewinds.Need need) {
         Trio trio = state.topology().trio(need.trio());
         return need.fromWindow() >= Math.max(fitsFrom(trio), state.catalog().safeBeforeWindow(List.of(need.trio())))
-                && !isFillingUp(trio);
+                && !Lag.isFillingUp(view, trio);
     }
 
     /** The oldest window for which every member's log has room. */
@@ -178,51 +175,33 @@ final class Maintenance {
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         safe -= lookBack;
         for (Query query : running) safe = Math.min(safe, Baselines.inputNeeded(query));
-        if (state.topology().trios().stream().anyMatch(this::isFillingUp)) return safe;
 
-        for (Query query : running)
-            for (TableUse use : query.isOpen() ? query.tables() : List.<TableUse>of())
-                for (String site : query.leftOutSites())
-                    if (use.reserveOf(site, query.leftOutSites()).orElse(null) instanceof Baseline reserve
-                            && reserve.inputFromWindow()
-                                    >= Math.max(fitsFrom, state.catalog().inputKeptFrom(query.plan()))
-                            && awaitsReturn(state, query, use, site, reserve, keepWindows))
-                        safe = Math.min(safe, reserve.inputFromWindow());
-
-        // A query that nobody mends must not fill the disks.
-        for (Query query : state.catalog().queries())
-            if (counts.test(query) && Retirement.hasTablesToMend(state, query)) {
-                long needed = Baselines.inputNeeded(query);
-                if (needed >= fitsFrom && needed >= state.catalog().inputKeptFrom(query.plan()))
-                    safe = Math.min(safe, needed);
-            }
+        // A query that nobody mends, or a site that was given up, must not fill the disks.
+        long roomFrom =
+                state.topology().trios().stream().anyMatch(trio -> Lag.isFillingUp(view, trio)) ? Query.OPEN : fitsFrom;
+        for (Query query : state.catalog().queries()) {
+            boolean awaitsMend = Retirement.hasTablesToMend(state, query);
+            if (!(query.isOpen() || awaitsMend) || !(counts.test(query) || Lag.replaysHistory(view, state, query)))
+                continue;
+            long needed = Baselines.inputNeeded(query);
+            if (awaitsMend && needed >= Math.max(roomFrom, state.catalog().inputKeptFrom(query.plan())))
+                safe = Math.min(safe, needed);
+            long recent = view.present(query.plan()) - 2 * keepWindows;
+            for (String site : query.leftOutSites())
+                for (Baseline reserve : new Rewinds(view, state).reservesFor(query, site)) {
+                    long from = reserve.inputFromWindow();
+                    if (isOwed(state, query, site) || (from >= roomFrom && (from >= recent || !state.hasGivenUp(site))))
+                        safe = Math.min(safe, from);
+                }
+        }
         return safe;
     }
 
     /**
-     * Whether a reserve holds every log for a left-out site. It does for as long as they have room, since the table would lose rows that
-     * consoles saw. After a forced suspension, or if the table had no checkpoint yet, it does for twice the retention time.
+     * A query that does without a site holds the input for its return as one that waits for it does, however full the logs get. Only an
+     * operator gives acknowledged rows up. See journal/sums-in-outages.md.
      */
-    private boolean awaitsReturn(
-            ClusterState state, Query query, TableUse use, String site, Baseline reserve, long keepWindows) {
-        if (reserve.lackingSites().contains(site)) return false;
-        boolean isRecent = reserve.inputFromWindow() >= view.present(query.plan()) - 2 * keepWindows;
-        if (reserve.isBeginning()) return isRecent;
-        return (isRecent || !state.forcedSites().contains(site))
-                && !new Rewinds(view, state).wouldBringBack(query, use, site);
-    }
-
-    /** It takes batches for as long as two members have room. */
-    private boolean isFillingUp(Trio trio) {
-        return trio.members().stream().filter(this::isRunningOutOfRoom).count()
-                >= Math.min(2, trio.members().size());
-    }
-
-    /** A forecast alone may come from one burst, and what is let go is gone for good. */
-    private boolean isRunningOutOfRoom(NodeId member) {
-        boolean low = view.report(member) instanceof NodeReport report && report.freeDiskBytes() < LEAST_FREE_BYTES;
-        return view.details(member).warnings().stream()
-                .map(Warning::code)
-                .anyMatch(code -> code.equals("ingest-disk-full") || (low && code.equals("ingest-disk-filling")));
+    private static boolean isOwed(ClusterState state, Query query, String site) {
+        return query.isOpen() && !state.hasGivenUp(site);
     }
 }

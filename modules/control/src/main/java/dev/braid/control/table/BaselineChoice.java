@@ -154,6 +154,14 @@ final class BaselineChoice {
                     + (plan.latenessWindows() > 0 ? " allow less lateness, keep input for longer," : "")
                     + " wait for its replicas, or drop the queries that read it first");
 
+        for (TableUse use : uses)
+            if (use.baseline() != null && !isKept(baselineOf(use, chosen)))
+                for (String site : leftOutOf(use))
+                    if (follows != null && !follows.leftOutSites().contains(site) && !state.hasGivenUp(site))
+                        return new TableChoice.Obstacle(
+                                "a table over sums is still being filled from raw history, which can't be held for the return of "
+                                        + site + "; wait, or give that site's rows up with a forced suspension");
+
         long inputFrom = wishedInputFrom;
         for (TableUse use : uses) {
             if (use.baseline() == null) continue;
@@ -208,7 +216,7 @@ final class BaselineChoice {
     private @Nullable Offer choose(TableUse use, long rightFrom) {
         Offer best = offers(use)
                 .filter(offer -> offer.baseline().rightFromWindow() <= rightFrom)
-                .min(Comparator.comparingLong((Offer offer) -> offer.baseline().lackedBesides(leftOutNames()))
+                .min(Comparator.comparing(Offer::baseline, Baseline.byGapsBesides(leftOutNames()))
                         .thenComparing(offer -> !hasSameLatests(use, offer))
                         .thenComparing(offer -> !waitsAlike(offer))
                         .thenComparing(offer -> !hasLeftOutAlike(use, offer))
@@ -279,18 +287,23 @@ final class BaselineChoice {
                         && !Collections.disjoint(sources, StageTable.sources(plan, other.stage(), other.operator())));
     }
 
-    /** A region's stage can't pick its own keys out of a table that was kept for all regions. */
     private Stream<Offer> offers(TableUse use) {
+        return known(use)
+                .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
+                .filter(offer ->
+                        offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
+    }
+
+    /** Those of all the table's readers. A region's stage can't pick its own keys out of a table that was kept for all regions. */
+    private Stream<Offer> known(TableUse use) {
         boolean regional = Objects.requireNonNull(use.baseline()).regional();
         return state.catalog().queries().stream()
                 .filter(owner -> owner.hasUnboundedHistory() && state.catalog().keepsTables(owner))
                 .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
-                .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
-                .filter(offer -> offer.baseline().regional() || !regional)
-                .filter(offer -> rewinds.canBeFollowed(plan, use, offer.baseline()))
-                .map(offer -> new Offer(rewinds.complete(offer.baseline(), plan, use, trios), offer.owner()))
                 .filter(offer ->
-                        offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
+                        offer.baseline().isBeginning() || offer.baseline().regional() || !regional)
+                .filter(offer -> rewinds.canBeFollowed(plan, use, offer.baseline()))
+                .map(offer -> new Offer(rewinds.complete(offer.baseline(), plan, use, trios), offer.owner()));
     }
 
     private Stream<Baseline> baselinesOf(@Nullable Query version, Table table) {
@@ -310,7 +323,7 @@ final class BaselineChoice {
     }
 
     private boolean isExact(Baseline baseline) {
-        return baseline.lackedBesides(leftOutNames()) == 0;
+        return leftOutNames().containsAll(baseline.lackingSites());
     }
 
     private List<String> leftOutNames() {
@@ -344,6 +357,7 @@ final class BaselineChoice {
                 Stream.concat(source.checkpointsFor(regions).stream(), parked(use, source).stream())
                         .toList(),
                 source.lackingSites(),
+                source.skippedSites().stream().filter(leftOutNames()::contains).toList(),
                 source.replayable() && sameRows,
                 source.rewinds(),
                 source.missed());
@@ -367,18 +381,28 @@ final class BaselineChoice {
         return List.copyOf(parked);
     }
 
-    /** One for each site that is left out, so that its return replays no more than its own absence. */
+    /**
+     * One for each site that is left out, so that its return replays no more than its own absence. It takes another reader's if it has
+     * none, since that reader may be dropped.
+     */
     private List<Baseline> reserves(TableUse use, Map<TableUse, Offer> chosen) {
-        List<Baseline> known = Stream.concat(
-                        Stream.of(baselineOf(use, chosen)),
-                        baselinesOf(follows, use.table())
-                                .map(baseline -> offer(use, baseline, Objects.requireNonNull(follows))
-                                        .baseline()))
-                .filter(this::isKept)
+        List<Offer> known = known(use).filter(offer -> isKept(offer.baseline())).toList();
+        List<Baseline> own = Stream.concat(
+                        Stream.of(baselineOf(use, chosen)).filter(this::isKept),
+                        known.stream()
+                                .filter(offer ->
+                                        follows != null && offer.owner().id() == follows.id())
+                                .map(Offer::baseline))
                 .toList();
         return leftOutOf(use).stream()
-                .flatMap(site -> known.stream().min(Baseline.forReturnOf(site, leftOutNames())).stream())
-                .map(baseline -> baseline.replayable(false))
+                .flatMap(site -> {
+                    boolean hasOne = own.stream()
+                            .anyMatch(baseline -> !baseline.skippedSites().contains(site));
+                    Stream<Baseline> fit =
+                            hasOne ? own.stream() : known.stream().map(Offer::baseline);
+                    return fit.min(Baseline.forReturnOf(site, leftOutNames())).stream();
+                })
+                .map(baseline -> baseline.asReserve(leftOutNames()))
                 .distinct()
                 .toList();
     }

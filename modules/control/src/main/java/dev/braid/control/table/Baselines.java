@@ -165,6 +165,7 @@ public final class Baselines {
                         .distinct()
                         .sorted()
                         .toList(),
+                leftOut,
                 last.replayable(),
                 List.of(),
                 last.missed());

@@ -51,12 +51,11 @@ public final class Rewinds {
                 .toList();
     }
 
-    /** What the regions that a version leaves out whole would read, if they were resumed now. */
-    public List<Need> toCome(Query version) {
-        Set<String> counted = Zones.regions(state.topology(), version.trios());
+    /** What a site would read if it were resumed now, where a version leaves its region out whole. */
+    public List<Need> toCome(Query version, String name) {
         var needs = new ArrayList<Need>();
-        for (String name : version.leftOutSites()) {
-            if (!(state.topology().findSite(name) instanceof Site site) || counted.contains(site.region())) continue;
+        if (state.topology().findSite(name) instanceof Site site
+                && !Zones.regions(state.topology(), version.trios()).contains(site.region())) {
             for (TableUse use : version.tables())
                 if (use.baseline() instanceof Baseline baseline
                         && use.isFedBy(site, version.plan())
@@ -72,8 +71,20 @@ public final class Rewinds {
         return needs;
     }
 
+    /** The reserves that a site's return would go back to, and whose input every log must therefore keep. */
+    public List<Baseline> reservesFor(Query version, String site) {
+        long kept = state.catalog().inputKeptFrom(version.plan());
+        return version.tables().stream()
+                .flatMap(use -> use
+                        .reserveOf(site, version.leftOutSites())
+                        .filter(reserve -> !reserve.skippedSites().contains(site) && reserve.inputFromWindow() >= kept)
+                        .filter(_ -> !wouldBringBack(version, use, site))
+                        .stream())
+                .toList();
+    }
+
     /** Whether a site's return would give a table all of its rows with no other region's input. */
-    public boolean wouldBringBack(Query version, TableUse use, String name) {
+    private boolean wouldBringBack(Query version, TableUse use, String name) {
         String region = state.topology().site(name).region();
         return use.baseline() instanceof Baseline baseline
                 && !Zones.regions(state.topology(), version.trios()).contains(region)
@@ -88,14 +99,13 @@ public final class Rewinds {
                 .allMatch(rewind -> runsAlone(plan, use, use.stage()) && canBeRead(plan, rewind));
     }
 
-    /** The baseline with a rewind for each region of these trios whose rows that would bring back. */
+    /** The baseline with a rewind for each region of these trios whose rows that would bring back. It then serves the region's other sites too. */
     Baseline complete(Baseline baseline, QueryPlan plan, TableUse use, List<String> trios) {
         Baseline completed = baseline;
         for (String region : Zones.regions(state.topology(), trios)) {
-            List<String> regained = trios.stream()
-                    .map(trio -> state.topology().trio(trio).site())
-                    .filter(baseline.lackingSites()::contains)
-                    .filter(site -> state.topology().site(site).region().equals(region))
+            List<String> regained = baseline.lackingSites().stream()
+                    .filter(name -> state.topology().findSite(name) instanceof Site site
+                            && site.region().equals(region))
                     .filter(site ->
                             !lackedBy(baseline.checkpointsFor(List.of(region))).contains(site))
                     .toList();
