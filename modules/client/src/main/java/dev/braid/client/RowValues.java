@@ -64,7 +64,7 @@ public final class RowValues {
             case Long number when kind == Type.Kind.BIGINT || kind == Type.Kind.TIMESTAMP -> number;
             case Number number
             when kind != Type.Kind.BOOLEAN && Double.isFinite(number.doubleValue()) ->
-                new BigDecimal(number.toString())
+                (number instanceof BigDecimal exact ? exact : new BigDecimal(number.toString()))
                         .setScale(
                                 type.scale(),
                                 kind == Type.Kind.DECIMAL ? RoundingMode.HALF_UP : RoundingMode.UNNECESSARY)

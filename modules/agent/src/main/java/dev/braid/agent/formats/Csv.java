@@ -128,6 +128,7 @@ public final class Csv implements Format {
     private final class RowReader {
         private final Sink sink;
         private List<String> header = List.of();
+        private int lastPosition;
         private int[] positions = {};
 
         /** That of a column whose values can't be its name, or -1 if all are text. */
@@ -145,6 +146,7 @@ public final class Csv implements Format {
             positions = schema.fields().stream()
                     .mapToInt(field -> names.indexOf(nameOf(field.name())))
                     .toArray();
+            lastPosition = Arrays.stream(positions).max().orElse(-1);
             tellingPosition = IntStream.range(0, positions.length)
                     .filter(c -> positions[c] >= 0 && !schema.field(c).type().equals(Type.VARCHAR))
                     .map(c -> positions[c])
@@ -153,18 +155,22 @@ public final class Csv implements Format {
         }
 
         void read(List<String> cells) throws IOException {
-            if (cells.stream().allMatch(String::isBlank)) return;
+            if (isBlankFrom(0, cells)) return;
             if (isNewHeader(cells)) {
                 follow(cells);
                 return;
             }
-            boolean overflows = cells.stream().skip(header.size()).anyMatch(cell -> !cell.isBlank());
-            if (overflows || Arrays.stream(positions).anyMatch(position -> position >= cells.size()))
+            if (!isBlankFrom(header.size(), cells) || lastPosition >= cells.size())
                 throw new MalformedException("it has " + cells.size() + " values, and the header has " + header.size());
-            var row = new ArrayList<@Nullable Object>();
+            var row = new ArrayList<@Nullable Object>(positions.length);
             for (int c = 0; c < positions.length; c++)
                 row.add(positions[c] < 0 ? null : values.parse(schema.field(c), cells.get(positions[c])));
             sink.row(row);
+        }
+
+        private static boolean isBlankFrom(int first, List<String> cells) {
+            for (int at = first; at < cells.size(); at++) if (!cells.get(at).isBlank()) return false;
+            return true;
         }
 
         private boolean isNewHeader(List<String> cells) {

@@ -66,7 +66,7 @@ public final class JsonLines implements Format {
     }
 
     void read(JsonNode object, Sink sink) throws IOException {
-        var row = new ArrayList<@Nullable Object>();
+        var row = new ArrayList<@Nullable Object>(schema.size());
         for (Field field : schema.fields()) row.add(value(object, field));
         for (Map.Entry<String, JsonNode> other : object.properties())
             if (isUnknown(other.getKey()) && !other.getValue().isNull() && unknownNames.size() < MOST_UNKNOWN_NAMES)

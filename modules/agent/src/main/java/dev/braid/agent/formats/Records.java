@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.braid.client.ExactJson;
 import dev.braid.frame.JsonSyntax;
 import dev.braid.wire.MalformedException;
@@ -20,6 +21,8 @@ public final class Records {
     private static final ObjectMapper JSON = ExactJson.mapper()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
+
+    private static final ObjectReader TREES = JSON.readerFor(JsonNode.class);
 
     /** Takes one record. */
     public interface Handler<T> {
@@ -94,7 +97,7 @@ public final class Records {
     /** The parser's exception for an exponent that no number can have is an unchecked one. */
     private static JsonNode tree(JsonParser json) throws IOException {
         try {
-            return JSON.readTree(json);
+            return TREES.readValue(json);
         } catch (NumberFormatException e) {
             throw new JsonParseException(json, "a number is out of range", e);
         }
@@ -109,7 +112,8 @@ public final class Records {
 
     /** A value's text, with a number written out in digits unless its exponent would make that endless. */
     static String plainText(JsonNode value) {
-        return value.isNumber() && Math.abs((long) value.decimalValue().scale()) < 100
+        return value.isFloatingPointNumber()
+                        && Math.abs((long) value.decimalValue().scale()) < 100
                 ? value.decimalValue().toPlainString()
                 : value.asText();
     }

@@ -19,6 +19,8 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -29,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads values as people and spreadsheets write them, and refuses the spellings that could mean two things. */
 public final class TextValues {
     private static final Set<String> NULLS = Set.of("", "null", "na", "n/a", "#n/a", "nan", "none", "-", "\\n");
-    private static final Pattern PLAIN =
-            Pattern.compile("[+-]?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})([eE][+-]?\\d{1,3})?");
+    private static final int LONGEST_NULL =
+            Collections.max(NULLS, Comparator.comparingInt(String::length)).length();
+    private static final int MOST_DIGITS = 30;
     private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern GROUPED =
             Pattern.compile("[+-]?[1-9]\\d{0,2}([., '\u00a0\u202f])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
@@ -80,15 +83,41 @@ public final class TextValues {
         }
     }
 
+    /** A sign, digits, a point and an exponent, as programs write them. Every number comes here, and a regular expression is slow. */
+    private static boolean isPlain(String text) {
+        int start = afterSign(text, 0), point = afterDigits(text, start), end = point;
+        if (text.startsWith(".", point)) end = afterDigits(text, point + 1);
+        int whole = point - start, places = Math.max(0, end - point - 1);
+        if (whole + places == 0 || whole > MOST_DIGITS || places > MOST_DIGITS) return false;
+        if (end == text.length()) return true;
+        int exponent = afterSign(text, end + 1), digits = text.length() - exponent;
+        return "eE".indexOf(text.charAt(end)) >= 0
+                && digits >= 1
+                && digits <= 3
+                && afterDigits(text, exponent) == text.length();
+    }
+
+    private static int afterSign(String text, int at) {
+        return at < text.length() && (text.charAt(at) == '-' || text.charAt(at) == '+') ? at + 1 : at;
+    }
+
+    private static int afterDigits(String text, int start) {
+        int at = start;
+        while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9') at++;
+        return at;
+    }
+
     static BigDecimal plainNumber(String text) {
-        if (!PLAIN.matcher(text).matches()) throw new MalformedException("\"" + text + "\" is not a number");
+        if (!isPlain(text)) throw new MalformedException("\"" + text + "\" is not a number");
         return new BigDecimal(text);
     }
 
     @Nullable
     Object parse(Field field, String written) {
         String text = written.strip();
-        if (field.type().kind() != Type.Kind.VARCHAR && NULLS.contains(text.toLowerCase(Locale.ROOT))) return null;
+        if (field.type().kind() != Type.Kind.VARCHAR
+                && text.length() <= LONGEST_NULL
+                && NULLS.contains(text.toLowerCase(Locale.ROOT))) return null;
         try {
             return switch (field.type().kind()) {
                 case VARCHAR -> written.isEmpty() ? null : written;
@@ -108,7 +137,7 @@ public final class TextValues {
 
     /** Another column may be in seconds since 1970 or a fraction of them, so a number need not fit the pattern. */
     private long millis(String text, boolean counts) {
-        boolean number = PLAIN.matcher(text).matches();
+        boolean number = isPlain(text);
         if (number && times.equals(UNAMBIGUOUS)) return epochMillis(text);
         try {
             return instant(text, counts).toEpochMilli();
@@ -165,7 +194,7 @@ public final class TextValues {
     /** Whether a number has as many digits as the pattern's dates, or is one of them without its first 0. */
     private boolean resemblesPattern(String number) {
         String sample = times.format(SAMPLE_TIME);
-        if (!PLAIN.matcher(sample).matches()) return false;
+        if (!isPlain(sample)) return false;
         if (wholeDigits(new BigDecimal(number)) == wholeDigits(new BigDecimal(sample))) return true;
         try {
             return Math.abs(times.parse("0" + number, Year::from).getValue() - SAMPLE_TIME.getYear()) < 100;
@@ -186,7 +215,7 @@ public final class TextValues {
             throw new MalformedException(text + " is not a time since 1970 in seconds or a fraction of them");
         if ((digits - 9) % 3 == 2
                 || text.startsWith("0")
-                || COMPACT_TIME.matcher(text).matches())
+                || (text.startsWith("20") && COMPACT_TIME.matcher(text).matches()))
             throw new MalformedException(
                     text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
         if (number.scale() < 0) throw lostDigits(text);
@@ -194,18 +223,23 @@ public final class TextValues {
     }
 
     private static BigDecimal number(String text, Type type) {
-        if (AMBIGUOUS.matcher(text).matches() && (type.kind() == Type.Kind.BIGINT || text.contains(",")))
+        if ((text.contains(",") || (type.kind() == Type.Kind.BIGINT && text.contains(".")))
+                && AMBIGUOUS.matcher(text).matches())
             throw new MalformedException(
                     text
                             + " could have a decimal mark or a thousands mark; write it with no thousands mark, and a point for decimals");
-        var grouped = GROUPED.matcher(text);
-        BigDecimal number = PLAIN.matcher(text).matches()
+        BigDecimal number = isPlain(text)
                 ? new BigDecimal(text)
-                : plainNumber((grouped.matches() ? text.replace(grouped.group(1), "") : text).replace(',', '.'));
+                : plainNumber(ungrouped(text).replace(',', '.'));
         // Programs write a round number as 1e+05. A spreadsheet cuts one short by itself only from 12 digits on.
         boolean isRound = number.precision() == 1 && wholeDigits(number) < 12;
         if (number.scale() < 0 && !isRound && type.kind() != Type.Kind.DOUBLE) throw lostDigits(text);
         return number;
+    }
+
+    private static String ungrouped(String text) {
+        var grouped = GROUPED.matcher(text);
+        return grouped.matches() ? text.replace(grouped.group(1), "") : text;
     }
 
     private static MalformedException lostDigits(String text) {

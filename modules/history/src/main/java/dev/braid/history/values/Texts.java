@@ -18,7 +18,7 @@ public final class Texts {
     private static final int MOST_DIGITS = 1000;
     private static final Pattern WHOLE = Pattern.compile("[+-]?[0-9]+");
     private static final Pattern NUMBER = Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,3})?");
-    private static final Pattern BLANKS = Pattern.compile("^\\s++|(?<!\\s)\\s++\\z");
+    private static final String BLANKS = " \t\n\013\f\r";
 
     private Texts() {}
 
@@ -26,7 +26,7 @@ public final class Texts {
         if (type == ValueType.TEXT) return text;
         try {
             if (text.length() > MOST_DIGITS) throw new NumberFormatException();
-            String bare = BLANKS.matcher(text).replaceAll("");
+            String bare = bare(text);
             return switch (type) {
                 case BOOL -> truth(bare);
                 case INT2 -> Short.toString(Short.parseShort(matching(WHOLE, bare)));
@@ -59,6 +59,13 @@ public final class Texts {
             case INTERVAL -> Interval.read(plain).text();
             case INET, CIDR -> Address.respelled(plain);
         };
+    }
+
+    private static String bare(String text) {
+        int start = 0, end = text.length();
+        while (start < end && BLANKS.indexOf(text.charAt(start)) >= 0) start++;
+        while (start < end && BLANKS.indexOf(text.charAt(end - 1)) >= 0) end--;
+        return text.substring(start, end);
     }
 
     private static String exampleOf(ValueType type) {
