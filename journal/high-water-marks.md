@@ -83,13 +83,18 @@ The price is a signature for each receipt. In a loop that only gives and hears m
 
 A small batch costs about 55 µs in all, so that is 1 to 1.5%. An echo that reaches another node than gave it also costs a look-up at its shard, which was not measured.
 
+## Witnesses that restart
+
+A node held its marks only in memory. So if the whole cluster lost power, and two volumes came back from last night, only a sender could show it. The marks are now in a file, which is written in place at most once for each beat, by the thread that syncs.
+An `AtomicFile` would have renamed a file on the node's loop each second. A torn write loses the marks, as every restart did before. `SnapshotsTest.evenIfItLosesPowerWithTheTrio` failed before. The sync's cost was not measured.
+
 ## What is left
 
 No design removes this:
 
 | The histories | What every node and sender sees |
 | --- | --- |
-| The power fails at time T, or the machines pause. / The trio runs on, and then goes back to T. Its senders echo nothing, or end and leave no spool. Every other node that heard of a later receipt or seal has gone back or forgotten it, or there is none. | The same bytes, and no message that is later than T. |
+| The power fails at time T, or the machines pause. / The trio runs on, and then goes back to T. Its senders echo nothing, or end and leave no spool. Every other node that heard of a later receipt or seal has gone back too, or there is none. | The same bytes, and no message that is later than T. |
 
 One case is a limit of this design. A witness keeps only its last mark, since what goes back loses its newest batches. But a third member can have that batch and lack an earlier one, if it was away or is still catching up.
 An awaited source's gap then counts as missing, and a sealed batch fails exports. A one-off or a late batch shows nowhere. A sender could keep every mark until a later one says that its window is sealed, but it can't tell when to show them all,
@@ -105,3 +110,16 @@ I looked for one mark that covers every earlier receipt, on paper.
 | Nothing more, but one-offs and late batches wait for three copies or a seal | A backlog would drain at a batch a second beside a dead member. |
 
 All miss two requests that are under way at once, at different nodes. Neither node knows of the other's batch as it answers, so a sender that keeps one mark drops the only evidence of the other. The cure is at the sender.
+
+We looked again for a small rule, on paper, and found none. So it stays a known issue: a better design would remove it.
+
+| Rule | What it misses or costs |
+| --- | --- |
+| A sender keeps each late or one-off mark, and shows it once more after its window is sealed | The third member may have closed that window without the batch, and then no later mark lies in a gap. A WebSocket has no way to show them. |
+| A mark carries the newest stub of each pair of members | The third catches up out of order, and may have just that one. |
+| Stop if a member lacks a witnessed batch that it had acknowledged, and another has restarted | That is one old disk and one power loss, which a trio must survive. |
+
+The design to try judges disks, and not batches. A mark would hold how far each member's log was synced, as far as its giver knows, and witnesses would keep the greatest of each. A member whose log is shorter then knows that its disk is old, whatever the third holds,
+and two such members already stop a trio. It changes the mark, the sender's rule and what a start notes.
+
+The table trio has no witnesses either, by [an earlier choice](copied-logs.md): a stop there costs every row. The placer's note of a member that has been away for 10 s is all that guards it.

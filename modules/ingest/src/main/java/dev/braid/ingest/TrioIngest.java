@@ -114,7 +114,7 @@ public final class TrioIngest implements Ingest {
                 this::serve);
         loops = new ShardLoops(ownLoop, messengers);
         forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
-        witnesses = new Witnesses(loop, self, ownLoop.calls);
+        witnesses = new Witnesses(platform, self, ownLoop.calls);
     }
 
     /** Call before the first catalog. */

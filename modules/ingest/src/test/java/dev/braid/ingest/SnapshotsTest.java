@@ -58,6 +58,17 @@ class SnapshotsTest {
         assertLost(goesBack);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfItLosesPowerWithTheTrio(boolean goesBack) {
+        List<Map<String, byte[]>> snapshots = snapshots();
+        save(site, "one-off");
+        site.runToPhase(700).machine(OUTSIDER).losePower();
+        restart(goesBack ? snapshots : null);
+        site.machine(OUTSIDER).start();
+        assertLost(goesBack);
+    }
+
     @Test
     void aMarkIsNotAccountedForByAMemberThatThenCrashes() {
         List<Map<String, byte[]>> snapshots = snapshots();

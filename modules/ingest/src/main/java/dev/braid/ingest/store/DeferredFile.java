@@ -7,7 +7,7 @@ import dev.braid.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** A file that the disk had no room to create. It is empty, and full, until a write finds room for it. */
-final class DeferredFile implements DiskFile {
+public final class DeferredFile implements DiskFile {
     private final Disk disk;
     private final Loop loop;
     private final String name;
@@ -19,7 +19,7 @@ final class DeferredFile implements DiskFile {
         this.name = name;
     }
 
-    static DiskFile open(Disk disk, Loop loop, String name) {
+    public static DiskFile open(Disk disk, Loop loop, String name) {
         try {
             return disk.open(name);
         } catch (DiskFullException _) {
