@@ -19,6 +19,22 @@ it shares the room that is held back for votes.
 
 The last answer is the price: while a fence stands, losing a fencer stops the site even if the third comes back. That is why the fence waits for 10 s, longer than a restart.
 
+## Why the stuck fence stays
+
+A and B fence C off, B dies, and C returns. A and C then wait, though A has everything. That takes two deaths in one trio, of which the first lasts until the second. With one fault a fence costs nothing.
+
+No rule among the three alone can end the wait. Suppose that A and C go on.
+
+| History | Then A and B start, while C is down | They must |
+| --- | --- | --- |
+| A and C have saved more, and A's disk then goes back to the time of B's death, or is lost | B has the standing fence, and A has nothing later | Wait, since only C has those batches |
+| C never returned. B and A failed, and A's disk is as above. | The same bytes | Go on, which is what a fence is for |
+
+Each history harms only one disk. So one of two waits must stay: this one, or that of two fencers that both restart, as after any power cut beside a dead member. The second is the likelier, since one event causes it.
+
+A fourth party can tell the two apart, and the catalog does [wherever a seat can be lent](lent-seats.md#the-stuck-fence-again). It could also do so for a region with no other node, by noting that the fence is over.
+That needs a stored note, a step of the placer and a new model, and makes every such site wait for the catalog after a long power cut. In the trials there it shortened the mean stop from 598 to 357 s, and prevented one of 149. It is not built.
+
 ## What the model found
 
 The model has one fact that two members agree on, two epochs, any number of restarts, and one disk at a time that goes back to nothing or to a backup. It has 1.05 million states. My first

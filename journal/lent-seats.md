@@ -76,7 +76,21 @@ The last row has a catch that a lent seat shared. The catalog binds only a membe
 | Always | On paper. A crash and a quick restart would stop a small cluster, whose catalog has then no majority that can testify. |
 | **If the two have closed no window for 25 s, and the region has another node** | Built. A fencer's seat is now lent only 30 s after its mate last heard it, so a later window shows that it hasn't been. |
 
-The price is that a site which is cut off, and has a dead member, stays stopped after such an outage until it is back in touch. An operator who replaces a fencer by force can still come sooner, or bring a node that the two never knew.
+The price is that a site which is cut off, and has a dead member, stays stopped after such an outage until it is back in touch.
+
+We suspected that a forced replacement could still come sooner, or bring a node that the two never knew. `SecondTrioTest` showed both, with receipts from two trios at once. It needs no snapshot: an empty disk takes its mate's fence and catalog.
+
+It also showed a case with no force. A node is added after the fencer has died, the placer lends it the seat, and the fencer's own catalog says that nobody could have it. So members now tell each other whether they know of a spare,
+and the placer lends only the seat of one that did. Adding a node to a stuck trio therefore takes `nodes replace --force`.
+
+The forced cases stay, [as a stated limit](../docs/guarantees.md#what-cannot-be-promised). The two see the same in these histories, and the first must go on:
+
+| History | What A, on an empty disk, and B see |
+| --- | --- |
+| A cluster of three. C is dead and fenced off. The power fails, and A loses its disk. | B's fence and catalog, and nobody else |
+| The same, but B is down first. C returns, and an operator adds D and forces it into B's seat. A loses its disk, and B is started beside it behind a cut. | The same |
+
+Holding the fence for 30 s after any replacement would end the early case. But it would also stop a trio whose third member crashes just as a seat moves, which is one fault.
 
 ## Results
 

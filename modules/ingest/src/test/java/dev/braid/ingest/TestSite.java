@@ -87,6 +87,9 @@ final class TestSite {
     /** Whether most of the catalog's members can be asked. */
     boolean confirmsCatalog = true;
 
+    /** The nodes that have yet to be added to the catalog. */
+    final Set<NodeId> unlisted = new HashSet<>();
+
     boolean spansMachines;
     long version = 1;
 
@@ -228,8 +231,10 @@ final class TestSite {
 
     /** Hands the present catalog to one node. */
     void tell(int node) {
-        var nodes =
-                ids.stream().map(id -> new Node(id, SITE, id + ":1", id + ":2")).toList();
+        var nodes = ids.stream()
+                .filter(id -> !unlisted.contains(id))
+                .map(id -> new Node(id, SITE, id + ":1", id + ":2"))
+                .toList();
         var names = streams.stream().map(StreamDefinition::name).toList();
         var topology = new Topology(List.of(
                 new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios)).withBuckets(buckets())));

@@ -45,15 +45,16 @@ public final class Fencing {
      * @param absence names the stretch of time in which it has not heard the third, or is 0
      * @param copiedFor the mate's absence during which it copied all that the mate held, or 0
      * @param closedBefore its first open window when it had done so
+     * @param knowsOfSpares whether its catalog has a node that could be given its seat
      */
-    private record Notice(Fence fence, long absence, long copiedFor, long closedBefore) {
+    private record Notice(Fence fence, long absence, long copiedFor, long closedBefore, boolean knowsOfSpares) {
         static Notice read(WireReader in) {
-            return new Notice(Fence.read(in), in.i64(), in.i64(), in.varint());
+            return new Notice(Fence.read(in), in.i64(), in.i64(), in.varint(), in.bool());
         }
 
         void write(WireWriter out) {
             fence.write(out);
-            out.i64(absence).i64(copiedFor).varint(closedBefore);
+            out.i64(absence).i64(copiedFor).varint(closedBefore).bool(knowsOfSpares);
         }
     }
 
@@ -68,6 +69,11 @@ public final class Fencing {
     private final long[] heardAtNanos = new long[2];
     private final @Nullable Notice[] heard = new Notice[2];
     private final @Nullable Notice[] told = new Notice[2];
+
+    /** It outlasts the session. */
+    private final boolean[] peerKnowsOfSpares = new boolean[2];
+
+    private boolean knowsOfSpares;
     private Fence fence;
 
     /** The fence as it is on disk once the log has reached the ticket. */
@@ -113,6 +119,10 @@ public final class Fencing {
         mate = mateIn(fence);
     }
 
+    public void configure(boolean hasSpares) {
+        knowsOfSpares = hasSpares;
+    }
+
     /** Whether this member has no session with a peer, and must begin none. */
     public boolean shutsOut(TrioPeer peer) {
         return mate != null && !mate.equals(peer.id());
@@ -136,11 +146,15 @@ public final class Fencing {
         return shutsOut(peer) && thirdIsBack;
     }
 
-    /** The other fencer of a standing fence, if only its long absence keeps the third out. */
+    /**
+     * The other fencer of a standing fence, if only its long absence keeps the third out, and it would ask the catalog before it went on.
+     * One that knows of no spare would not.
+     */
     public @Nullable NodeId lostMate() {
         boolean isAway = mate != null
                 && peers.find(mate) instanceof TrioPeer peer
                 && !peer.isOpen()
+                && peerKnowsOfSpares[peer.slot()]
                 && loop.nanos() - heardAtNanos[peer.slot()] >= SEAT_KEPT_MILLIS * 1_000_000;
         return fence.phase() == Phase.STANDING && thirdIsBack && isAway ? mate : null;
     }
@@ -158,7 +172,9 @@ public final class Fencing {
     }
 
     public void receive(TrioPeer peer, WireReader in) {
-        heard[peer.slot()] = Notice.read(in);
+        Notice notice = Notice.read(in);
+        heard[peer.slot()] = notice;
+        peerKnowsOfSpares[peer.slot()] = notice.knowsOfSpares;
     }
 
     /** A session has ended. */
@@ -292,7 +308,8 @@ public final class Fencing {
 
     private void tell(TrioPeer peer) {
         if (!peer.isOpen()) return;
-        var notice = new Notice(fence, absentSlot == peer.slot() ? 0 : absence, copiedFor, closedBeforeCopy);
+        var notice =
+                new Notice(fence, absentSlot == peer.slot() ? 0 : absence, copiedFor, closedBeforeCopy, knowsOfSpares);
         if (notice.equals(told[peer.slot()])) return;
         told[peer.slot()] = notice;
         notice.write(peer.send(Item.FENCE));

@@ -163,6 +163,7 @@ public final class Recovery {
 
     public void configure(Brief next) {
         brief = next;
+        fencing.configure(next.hasSpares);
     }
 
     /** See {@link Excuse#FOUNDER}. */
