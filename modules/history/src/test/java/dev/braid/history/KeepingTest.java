@@ -7,6 +7,7 @@ import static dev.braid.history.TestCluster.await;
 import static dev.braid.history.TestCluster.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TextColumnKind;
@@ -20,6 +21,7 @@ import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import java.io.File;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -354,6 +356,20 @@ class KeepingTest {
             await(() -> files("a").size() < 2);
             cluster.stop("a");
             assertThat(files("a")).containsExactly(kept);
+        }
+    }
+
+    @Test
+    void aLogOnAnotherVolumeTakesNoRoomFromHistory() throws Exception {
+        Path memory = Path.of("/dev/shm");
+        assumeTrue(Files.isWritable(memory) && !Files.getFileStore(memory).equals(Files.getFileStore(directory)));
+        Path volume = Files.createTempDirectory(memory, "log");
+        try (var sparse = new RandomAccessFile(volume.resolve("segment").toFile(), "rw")) {
+            sparse.setLength(1L << 50);
+            Files.createSymbolicLink(directory.resolve("ingest"), volume);
+            assertThat(new Archives(directory.resolve("history")).hasRoom()).isTrue();
+        } finally {
+            Scratch.deleteTree(volume);
         }
     }
 

@@ -142,16 +142,27 @@ public final class Archives {
     /** What the rest of the data directory holds, as of the last minute. */
     private synchronized long othersBytes() {
         long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
-        if (minute != measuredMinute) othersBytes = bytesIn(root.toFile().getParentFile());
+        File data = root.toFile().getParentFile();
+        if (minute != measuredMinute) othersBytes = bytesIn(data, deviceOf(data));
         measuredMinute = minute;
         return othersBytes;
     }
 
-    private long bytesIn(File file) {
-        if (file.toPath().equals(root)) return 0;
-        return file.listFiles() instanceof File[] children
-                ? Arrays.stream(children).mapToLong(this::bytesIn).sum()
-                : file.length();
+    /** A log may be on another volume, and then needs no room here. */
+    private long bytesIn(File file, Object device) {
+        if (!(file.listFiles() instanceof File[] children)) return file.length();
+        if (file.toPath().equals(root) || !deviceOf(file).equals(device)) return 0;
+        return Arrays.stream(children)
+                .mapToLong(child -> bytesIn(child, device))
+                .sum();
+    }
+
+    private static Object deviceOf(File directory) {
+        try {
+            return Files.getAttribute(directory.toPath(), "unix:dev");
+        } catch (IOException _) {
+            return "gone";
+        }
     }
 
     public synchronized Scratch newScratch() throws IOException {
