@@ -65,7 +65,7 @@ const NAMED_KINDS = [
 export const KINDS = new Map(NAMED_KINDS);
 
 /** Why a rule can never fire, if so. The table takes any row. @param {Rule} rule @param {string[] | undefined} holdings
- * @param {number} [regions] how many the cluster has */
+ * @param {number} [regions] how many have probes */
 export function flawOf(rule, holdings, regions = Infinity) {
   const kind = KINDS.get(rule.kind);
   if (!kind) return `there is no kind of rule called ${rule.kind}`;

@@ -87,6 +87,7 @@ final class Sessions {
             out.writeNumberField(
                     "regions",
                     backend.catalog().topology().sites().stream()
+                            .filter(each -> !each.streams().isEmpty())
                             .map(Site::region)
                             .distinct()
                             .count());
