@@ -65,6 +65,7 @@ public final class Router implements Api {
         }
     }
 
+    private final ControlPlane control;
     private final ControlParts context;
     private final RpcForwarder forwarder;
     private final ChangeLine line;
@@ -76,6 +77,7 @@ public final class Router implements Api {
     private final List<Route> routes = new ArrayList<>();
 
     public Router(ControlPlane control) {
+        this.control = control;
         context = control.parts();
         staleness = new Staleness(context.loop(), context.store());
         arrivals = new ArrivalClock(context.loop());
@@ -105,9 +107,8 @@ public final class Router implements Api {
 
     @Override
     public void handle(Api.Request request, Consumer<Api.Response> reply) {
-        if (context.dismissal().holds())
-            reply.accept(ApiJson.response(
-                    503, ApiJson.object().put("error", context.dismissal().problem() + "; ask another node")));
+        if (control.whyItIsNoMember() instanceof String problem)
+            reply.accept(ApiJson.response(503, ApiJson.object().put("error", problem + "; ask another node")));
         else if (request.method().equals("DELETE")
                 && request.path()
                         .equals(List.of("nodes", context.channel().self().name())))

@@ -7,6 +7,7 @@ import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.consensus.Dismissal;
 import dev.braid.control.consensus.QuorumRead;
+import dev.braid.control.consensus.Rivals;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Reporter;
 import dev.braid.control.lifecycle.ScriptEditor;
@@ -45,6 +46,7 @@ public record ControlParts(
         Replicas replicas,
         Results results,
         Dismissal dismissal,
+        Rivals rivals,
         Releases releases,
         Supplier<List<Warning>> warnings) {
     public ClusterState state() {

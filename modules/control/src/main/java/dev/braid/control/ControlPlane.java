@@ -13,6 +13,7 @@ import dev.braid.control.consensus.Dismissal;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.consensus.QuorumRead;
+import dev.braid.control.consensus.Rivals;
 import dev.braid.control.consensus.StartupCheck;
 import dev.braid.control.health.ClockCheck;
 import dev.braid.control.health.ClusterView;
@@ -145,6 +146,7 @@ public final class ControlPlane implements Control {
                 replicas,
                 results,
                 dismissal,
+                new Rivals(loop, store),
                 releases,
                 this::warnings);
         channel.onStranger(this::metStranger);
@@ -202,6 +204,7 @@ public final class ControlPlane implements Control {
             return succession.warnings().isEmpty() ? List.of(bootstrap.warning()) : succession.warnings();
         var warnings = new ArrayList<>(succession.warnings());
         warnings.addAll(placer.faults().warnings());
+        warnings.addAll(parts.rivals().warnings());
         if (dismissal.holds())
             warnings.add(new Warning(
                     "not-in-catalog",
@@ -236,9 +239,14 @@ public final class ControlPlane implements Control {
                     0,
                     "Changes and repairs wait, unless most of the catalog's members can vote without it",
                     "Start that node; an empty disk will do. If it is gone for good, run `braid catalog recover`"));
-        if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS)
-            warnings.add(stranger);
+        if (recentStranger() instanceof Warning met) warnings.add(met);
         return warnings;
+    }
+
+    /** Why this node should answer no request, if its catalog may not be that of the cluster that is meant. */
+    public @Nullable String whyItIsNoMember() {
+        if (dismissal.holds()) return dismissal.problem();
+        return recentStranger() instanceof Warning met && !isCurrent() ? met.problem() : null;
     }
 
     /** What requests are served from. */
@@ -335,8 +343,14 @@ public final class ControlPlane implements Control {
         reporter.follow(state);
     }
 
+    private @Nullable Warning recentStranger() {
+        return stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS
+                ? stranger
+                : null;
+    }
+
     public void metStranger(NodeId node) {
-        if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS) return;
+        if (recentStranger() != null) return;
         stranger = new Warning(
                 "other-cluster",
                 self + " and " + node + " have the catalogs of different clusters",

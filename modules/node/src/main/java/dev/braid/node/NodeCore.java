@@ -72,6 +72,12 @@ public record NodeCore(
             }
 
             @Override
+            public void metRival(NodeId node, List<Long> recoveries) {
+                siteMessengers.partFrom(node);
+                control.parts().rivals().meet(node, recoveries);
+            }
+
+            @Override
             public void unlistedBy(NodeId node, long cluster, long version) {
                 control.unlistedBy(node, cluster, version);
             }
@@ -90,7 +96,10 @@ public record NodeCore(
         ingest.confirmCatalogBy(control::confirmCatalog);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
-            overlay.catalog(control.clusterId(), catalog.version());
+            overlay.catalog(
+                    control.clusterId(),
+                    catalog.version(),
+                    control.parts().state().recoveries());
             if (control.hasSwitched()) overlay.announceSwitch();
             timekeeper.follow(catalog.topology());
             siteMessengers.topology(catalog.topology());

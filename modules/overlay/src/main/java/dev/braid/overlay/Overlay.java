@@ -74,9 +74,9 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
                 .toList())));
     }
 
-    /** Names the catalog that the topology comes from. From then on, nodes of other clusters get no session. */
-    public void catalog(long cluster, long version) {
-        links.catalog(cluster, version);
+    /** Names the catalog that the topology comes from. From then on, nodes of other clusters get no session, and nor do {@linkplain Identity#metRival rivals}. */
+    public void catalog(long cluster, long version, List<Long> recoveries) {
+        links.catalog(cluster, version, recoveries);
     }
 
     /** The cluster has decided on this node's protocol. From now on, nodes with an earlier one are told to switch. */

@@ -35,6 +35,8 @@ class IdentityTest {
         assertThat(members.get(1).ingest().ready()).isFalse();
         assertThat(codes(1)).contains("other-cluster");
         assertThat(codes(2)).contains("other-cluster");
+        assertThat(status(1, "GET", "queries", "")).isEqualTo(503);
+        assertThat(status(2, "GET", "queries", "")).isEqualTo(200);
         awaitReady(2, 3);
 
         machine(1).kill();

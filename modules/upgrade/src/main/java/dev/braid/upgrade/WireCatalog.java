@@ -132,7 +132,8 @@ final class WireCatalog {
                 List.of(),
                 // These releases did not note when a late row came.
                 Query.OPEN,
-                Switchover.NONE);
+                Switchover.NONE,
+                List.of());
     }
 
     /** These releases stored no lineage. A version that replaced another began just where that one ended. */

@@ -61,9 +61,11 @@ public final class CatalogStore {
         listeners.add(listener);
     }
 
-    /** Takes an agreed version, unless a newer one is known. */
+    /** Takes an agreed version, unless a newer one is known, or it would undo a recovery that it knows nothing of. */
     public void offer(EncodedCatalog encoded) {
         if (encoded.version() <= incomingVersion()) return;
+        if (incoming != null
+                && !encoded.state().recoveries().containsAll(incoming.state().recoveries())) return;
         incoming = encoded;
         store();
     }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's, or for want of room
  * @param arrivalsFromWindow nothing says when the late rows of earlier windows came, so no query can wait for them. {@link Query#OPEN} stands for the present.
+ * @param recoveries the versions that {@code catalog recover} made, which this one goes on from or has overruled
  */
 public record ClusterState(
         Catalog catalog,
@@ -53,7 +54,8 @@ public record ClusterState(
         SortedMap<Long, PendingStop> failures,
         List<PendingScript> scripts,
         long arrivalsFromWindow,
-        Switchover switchover) {
+        Switchover switchover,
+        List<Long> recoveries) {
 
     public Topology topology() {
         return catalog.topology();

@@ -59,6 +59,7 @@ public final class Draft {
     public final SortedSet<String> forcedSites = new TreeSet<>();
     public final SortedMap<Long, PendingStop> failures = new TreeMap<>();
     public final List<PendingScript> scripts = new ArrayList<>();
+    public final SortedSet<Long> recoveries = new TreeSet<>();
 
     /** What its editors had to leave undone. They are reported, and are no part of the version. */
     public final List<Fault> faults = new ArrayList<>();
@@ -121,6 +122,7 @@ public final class Draft {
         failures.clear();
         failures.putAll(base.failures());
         fill(scripts, base.scripts());
+        fill(recoveries, base.recoveries());
         indexed = catalog.placement();
     }
 
@@ -160,7 +162,8 @@ public final class Draft {
                         Collections.emptySortedMap(),
                         List.of(),
                         0,
-                        Switchover.NONE),
+                        Switchover.NONE,
+                        List.of()),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -472,7 +475,8 @@ public final class Draft {
                 Collections.unmodifiableSortedMap(new TreeMap<>(failures)),
                 List.copyOf(scripts),
                 arrivalsFromWindow,
-                switchover);
+                switchover,
+                List.copyOf(recoveries));
     }
 
     /** The open queries that can need some of these trios. */

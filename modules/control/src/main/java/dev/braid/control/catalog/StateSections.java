@@ -96,6 +96,7 @@ public final class StateSections {
         parts.put("expired", state.expiredBeforeWindow());
         parts.put("arrivals-from", state.arrivalsFromWindow());
         parts.put("switchover", state.switchover());
+        if (!state.recoveries().isEmpty()) parts.put("recoveries", state.recoveries());
         parts.put("slice-orders", state.sliceOrders());
         parts.put("requests", state.servedRequests());
         parts.put("silences", state.silences());
@@ -169,7 +170,8 @@ public final class StateSections {
                         "failures", decoder(TYPES.constructMapType(TreeMap.class, Long.class, PendingStop.class))),
                 list("scripts", PendingScript.class),
                 one("arrivals-from", Long.class),
-                sections.has("switchover") ? one("switchover", Switchover.class) : Switchover.NONE);
+                sections.has("switchover") ? one("switchover", Switchover.class) : Switchover.NONE,
+                list("recoveries", Long.class));
     }
 
     private Catalog catalog(long version) {

@@ -42,5 +42,6 @@ public enum MessageKind {
     PREPARE_RELEASE,
     DISMISS_RELEASE,
     HAND_OVER,
-    WRITER_BEAT
+    WRITER_BEAT,
+    RECOVERING
 }

@@ -49,6 +49,12 @@ public final class Session {
         window = null;
     }
 
+    /** Also voids the challenges that are on their way. */
+    public void withdraw() {
+        unpair();
+        spare = freshName();
+    }
+
     /** @param refusedEcho for a challenge, the echo of the datagram that it answers */
     public Verdict judge(Header header, int refusedEcho, long now) {
         boolean toCurrentName = header.echo() == (int) local;

@@ -158,8 +158,8 @@ public final class Links {
         membership.listen(listener);
     }
 
-    public void catalog(long cluster, long version) {
-        membership.catalog(cluster, version);
+    public void catalog(long cluster, long version, List<Long> recoveries) {
+        membership.catalog(cluster, version, recoveries);
     }
 
     public void announceSwitch() {

@@ -10,6 +10,7 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Membership {
     private @Nullable Identity listener;
     private long cluster = NONE;
     private long version;
+    private List<Long> recoveries = List.of();
     private long answeringSession;
     private long nextNumber;
     private int answers;
@@ -49,7 +51,15 @@ final class Membership {
         return cluster;
     }
 
-    void catalog(long cluster, long version) {
+    /** What a session's other end judges this one by. */
+    WireWriter introduce(WireWriter out) {
+        return out.i64(cluster).list(recoveries, WireWriter::varint);
+    }
+
+    void catalog(long cluster, long version, List<Long> recoveries) {
+        // A session may outlast the cut in which both of its ends recovered.
+        if (!recoveries.equals(this.recoveries)) links.peers().forEach(Peer::endSession);
+        this.recoveries = recoveries;
         boolean joined = cluster != this.cluster;
         this.cluster = cluster;
         this.version = version;
@@ -57,9 +67,12 @@ final class Membership {
     }
 
     /** Whether a peer of that cluster is refused. Reports it if so. */
-    boolean refuses(NodeId peer, long itsCluster) {
-        if (cluster == NONE || itsCluster == NONE || itsCluster == cluster) return false;
-        if (listener != null) listener.metStranger(peer);
+    boolean refuses(NodeId peer, long itsCluster, List<Long> its) {
+        if (cluster == NONE || itsCluster == NONE) return false;
+        if (itsCluster == cluster && (its.containsAll(recoveries) || recoveries.containsAll(its))) return false;
+        if (listener == null) return true;
+        if (itsCluster == cluster) listener.metRival(peer, its);
+        else listener.metStranger(peer);
         return true;
     }
 

@@ -77,9 +77,8 @@ final class PacketWriter {
             arrivals.acknowledge(links.conditions.stallMillis(), links.conditions.busy(now), now)
                     .write(body);
         }
-        long cluster = links.membership.cluster();
-        if (cluster != Membership.NONE)
-            body.u8(PacketChunk.Type.PADDING.ordinal()).i64(cluster);
+        if (links.membership.cluster() != Membership.NONE)
+            links.membership.introduce(body.u8(PacketChunk.Type.PADDING.ordinal()));
         links.transmit(
                 session.challenge(refused, packet == null ? refused.route().reversed() : packet.back()), body);
     }

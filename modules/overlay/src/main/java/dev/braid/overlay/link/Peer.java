@@ -54,6 +54,7 @@ public final class Peer implements Link {
     private long answerBy;
 
     private long cluster = Membership.NONE;
+    private List<Long> recoveries = List.of();
     private boolean flushDue;
     private boolean closed;
     private long usedAt;
@@ -199,7 +200,7 @@ public final class Peer implements Link {
             cluster = Membership.NONE;
             while (in.remaining() > 0) {
                 if (in.oneOf(Links.TYPES) == PacketChunk.Type.ACK) ack = Ack.read(in);
-                else cluster = in.i64();
+                else readCluster(in);
             }
             if (partFromStranger()) return true;
             // The end that accepts a challenge judges it. If that names no cluster, the peer must judge later.
@@ -218,7 +219,7 @@ public final class Peer implements Link {
             PacketChunk.Type type = in.oneOf(Links.TYPES);
             if (type == PacketChunk.Type.PADDING) break;
             if (type == PacketChunk.Type.CLUSTER) {
-                cluster = in.i64();
+                readCluster(in);
                 if (partFromStranger()) break;
             } else if (type != PacketChunk.Type.ACK) links.dispatch(this, type, in);
             else paths.acknowledged(Ack.read(in), now);
@@ -232,13 +233,21 @@ public final class Peer implements Link {
     }
 
     private void nameCluster() {
-        long own = links.membership.cluster();
-        if (own != Membership.NONE)
-            send(Note.fleeting(Note.begin(PacketChunk.Type.CLUSTER).i64(own), links.loop));
+        if (links.membership.cluster() != Membership.NONE)
+            send(Note.fleeting(links.membership.introduce(Note.begin(PacketChunk.Type.CLUSTER)), links.loop));
+    }
+
+    private void readCluster(WireReader in) {
+        cluster = in.i64();
+        recoveries = in.list(WireReader::varint);
+    }
+
+    void endSession() {
+        session.withdraw();
     }
 
     private boolean partFromStranger() {
-        if (!links.membership.refuses(id(), cluster)) return false;
+        if (!links.membership.refuses(id(), cluster, recoveries)) return false;
         session.unpair();
         return true;
     }
