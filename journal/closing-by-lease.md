@@ -141,3 +141,11 @@ But its budget measured that lag against its declared lease of half a second, an
 `ProbeHabitsTest` fails with seed 9102312, one of about 2,300 fresh ones at 9b04d680, and at a8312d63 too. Its probe has one batch in flight, makes one every 100 ms, and goes back to the failed node with each.
 That costs 79 ms, and the receipt 30 more, so it falls behind by a tenth of the time. After 17 s it is 1.9 s behind and has spent its budget, and three windows are late.
 That is the documented case of a source that keeps going back to a failed node. The test means to draw only probes that keep up, but leaves 20 ms for a receipt. I have not changed it.
+
+## A slow clock's heads-up
+
+No drawn test of ingest had slow clocks or narrow uplinks, so `ProbeHabitsTest` got a second draw. It adds up to three of each, and puts a quarter of the other clocks off by up to half a grace. 18 of its first 10,000 seeds had a sound probe late, at 19bea03a.
+
+The nine that we read were alike: a probe that sends once a second and declares 0, by a clock that is 166 to 243 ms slow. Its lease began half a grace before its batch was due, and so ended 250 ms after. Its heads-up leaves 100 ms after the batch, by its own clock, and came just too late.
+
+Starting every such lease 150 ms later would have cost each death that much. The lease now lasts until 150 ms after the batch is due by the source's own clock, as its last batch showed it, up to half a grace. Nothing changes for a source that lags by under 100 ms.

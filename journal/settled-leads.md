@@ -36,3 +36,23 @@ Testers (models) had left these as leads. Those that were ruled out were judged 
 | A replaced member with a frozen disk made probes late | Ruled out under the lease. In 20 seeds of `MembershipTest`, probes of three habits start at such a node, and none is late. |
 | A false `ingest-history-lost`, from a stale greeting | Shown and fixed (`LostDisksTest`). A member that was behind took on its peers' closes, and so moved the point that its own greeting was judged by. Its progress now counts only once it is ready. That of a young trio [was fixed before](bugs/young-trio-stops-for-one-disk.md). |
 | A console node that restarts after a long stall gives 410 for windows that the others have | Shown and fixed (`RetentionTest`). The minute that a rush of windows gets was only in memory. A starting node now asks a peer for it. Keeping all from its own disk's end would have had a node that was long away seek windows that are gone. |
+
+## The last pass
+
+Every lead that was left was read for a loss or a wrong answer. Those that remain are waits, refusals, costs and untried cases.
+
+| Lead | Outcome |
+| --- | --- |
+| Forcing a fencer's replacement allows a second trio | [Shown](lent-seats.md#a-second-trio), and now a stated limit. A case with no force is fixed. |
+| History's reserve counts a log on another volume, so a small data disk keeps no history | Shown and fixed (`KeepingTest`). |
+| `query list` at a node on another cluster's data shows that cluster's queries | Shown and fixed (`IdentityTest`). A node that has met a stranger, and that nobody has vouched for, refuses commands. |
+| The page counts regions with only consoles, so a rule can ask for too many and never fire | Fixed. No test has such a region. |
+| An export that waits its turn outlasts its remote pages | Ruled out. A page of a forgotten export fails it, and only an empty page ends one. |
+| An exception in one gap ends a refill's round | True, and no loss. The node warns `history-incomplete`, and a former keeper deletes only what its heirs no longer want. |
+| After a dropped query, a 410 names an older window than was asked for | Ruled out. That answer is now given only for a window before the one that it names. |
+| Windows that are sealed without two lost disks need not count a missing source | Ruled out. `RestoredFilesTest` demands it. |
+| A false `ingest-history-lost` in six churning seeds | That was [the young trio](bugs/young-trio-stops-for-one-disk.md). |
+| Two Kafka sinks with one start both go on | They share a `transactional.id`, so the broker shuts one out at a time. It is a stall. |
+| An agent reports lines as skipped after a bad element of an array | It says too much, and sends the rows. |
+| A leftover from a clock far ahead keeps a killed run from being ended | The site then waits for one lease. No row is concerned. |
+| `benchmarks/storm` twice had late batches | Not proved either way. Its probes broke their declared time then, and have had none since they keep it. |
