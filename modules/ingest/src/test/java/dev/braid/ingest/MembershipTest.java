@@ -310,10 +310,10 @@ class MembershipTest {
             site.machine(2).losePower();
             site.machine(2).start();
         }
-        assertThat(site.run(90_000).machine(2).disk().copy()).isNotEmpty();
+        assertThat(site.run(90_000).machine(2).disk().copy().keySet()).anyMatch(name -> name.startsWith("ingest/"));
         site.run(109_000);
         assertThat(site.ingest(0).sealedLog(TestSite.SITE).oldestKept()).isGreaterThan(left);
-        assertThat(site.machine(2).disk().copy().keySet()).isEmpty();
+        assertThat(site.machine(2).disk().copy().keySet()).containsExactly("witnessed");
         site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 2));
         site.publish();
         assertThat(site.run(200_000).warnings(2)).isEmpty();
