@@ -188,3 +188,13 @@ A second reader (a model) read these, and ran nothing. The two that are eased ha
 | `written.py` excuses a site once a `partial` window has named it | **Eased.** It accepts any value for that site while it is out again, and checks neither the table's age nor the outage's length. Seed 24's outage was about 165 s, where the manual allows a gap after 180, so its gap may be a fault. |
 | `misread-answers.py` accepts 422 while engines are killed | **Eased,** narrowly. A killed engine is blamed on the question, where 503 would be right. No wrong answer is hidden. |
 | `half-at-peak.yaml` got another seed, 300 s for 330, and other times for its exports, after its first run | So that run differs from the three after it. No test was weakened. |
+
+## With the last losses
+
+Their author judged these, and nobody has read them again.
+
+| Change | Why |
+| --- | --- |
+| `RankingTest` holds its limit of 50 ms against the median of 60 windows, where it took 10. Its other limit applies to both. | With ten, the gap was 50 to 52 ms in eight draws of the world, before and after the change that made it fail. Two of the eight failed before it too. With 60 it is 51 to 53 in all sixteen. |
+| `MembershipTest` expects a former member's disk to hold just the file `witnessed`, where it was empty | That node is now a witness. |
+| `MembersTest`'s two tests of double recoveries | [The bug's entry](bugs/two-recoveries-split-the-catalog.md) says why. |
