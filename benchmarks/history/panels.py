@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """panels.py [PANELS] [SECONDS]: so many of the shipped dashboard's panels each poll one node every 5 s, through a pool of 100 connections
-as Grafana's. Each asks about the last 15 minutes, up to its own present. It prints the answers' delays, their CPU, and the late windows."""
+as Grafana's. Each asks about the last 15 minutes, up to its own present. It prints the answers' delays, their CPU, and the late windows.
+With DISTINCT=1 no two panels ask alike, so none shares an answer. CORES sets how many the nodes believe that they have, and AGE the seconds of results."""
 import queue
 from rig.pgport import *
 
@@ -20,9 +21,11 @@ for _ in range(POOL):
     pool.put(psycopg.connect(address, autocommit=True, cursor_factory=psycopg.ClientCursor))
 
 
-def expanded(statement):
+def expanded(panel):
     stamp = lambda seconds: time.strftime("'%Y-%m-%dT%H:%M:%S", time.gmtime(seconds)) + f".{int(seconds % 1 * 1000):03}Z'"
-    present = time.time()
+    present, statement = time.time(), statements[panel % len(statements)]
+    if os.environ.get("DISTINCT"):
+        statement = statement.replace(" WHERE ", f" WHERE region <> 'nowhere {panel}' AND ")
     return (statement.replace("$__timeGroupAlias(window_time, $__interval)", 'floor(extract(epoch from window_time)/5)*5 AS "time"')
             .replace("$__timeFilter(window_time)", f"window_time BETWEEN {stamp(present - 900)} AND {stamp(present)}")
             .replace("${prefix:sqlstring}", "'10.0.7.0/24'"))
@@ -34,7 +37,7 @@ def poll(panel, start, end):
         time.sleep(max(0, due - time.time()))
         connection = pool.get()
         try:
-            if not connection.execute(expanded(statements[panel % len(statements)])).fetchall():
+            if not connection.execute(expanded(panel)).fetchall():
                 failures.append("no rows")
             delays.append(time.time() - due)
         except psycopg.Error as error:

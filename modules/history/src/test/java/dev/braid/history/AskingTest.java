@@ -244,6 +244,32 @@ class AskingTest {
     }
 
     @Test
+    void questionsThatDifferInMillisecondsShareOnlyEqualAnswers() throws Exception {
+        cluster.rows = window -> "[{\"n\":" + (window - START) + "}]";
+        cluster.start("a");
+        for (String bound : List.of("1", "1.2", "1.7", "2"))
+            for (String operator : List.of("<", "<=", ">", ">=")) {
+                String time = "'2027-01-01 22:00:0" + bound + "Z'";
+                // In an OR, the bound doesn't choose the pieces, so all of these have the same inputs.
+                String sql = "SELECT n FROM pings WHERE n < 0 OR %s " + operator + " " + time + " ORDER BY n";
+                double at = Double.parseDouble(bound);
+                for (double shift : new double[] {0, 0.5})
+                    assertThat(cluster.ask(
+                                    "a", sql.formatted(shift == 0 ? "window_time" : "window_time + INTERVAL '0.5 s'")))
+                            .as(sql)
+                            .isEqualTo(LongStream.range(0, 4)
+                                    .filter(n -> n + shift == at
+                                            ? operator.endsWith("=")
+                                            : n + shift < at == operator.startsWith("<"))
+                                    .mapToObj(Long::toString)
+                                    .toList());
+                String text = "(\"#1\".\"window_time\" < make_timestamptz(CAST(" + (int) (10 * at) + " AS BIGINT)))";
+                assertThat(cluster.ask("a", "SELECT '" + text + "' FROM pings LIMIT 1"))
+                        .containsExactly(text);
+            }
+    }
+
+    @Test
     void theLineIsBoundedAndCancellingEmptiesIt() throws Exception {
         cluster.caps = new Caps(256 << 20, 1, Duration.ofHours(1), Duration.ZERO);
         History history = cluster.start("a");

@@ -22,6 +22,7 @@ final class KeptDatabase {
     private record Held(String table, String piece) {}
 
     final Database database;
+    final RecentAnswers answers = new RecentAnswers();
 
     private final Path scratches;
     private final long mostBytes;

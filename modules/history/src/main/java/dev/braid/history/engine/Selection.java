@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job) {
     Answer answer(Database parser, WindowNotes.Memory memory) throws SQLException, IOException {
+        if (kept != null && kept.answers.find(job) instanceof Answer recent) return recent;
         var question = Translated.in(
                 database,
                 parser,
@@ -54,7 +55,9 @@ record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job)
                 database.prepare(job.split() instanceof Split split ? split.sql() : translation.sql())) {
             Map<String, Long> stale = new GapCheck(database, job.relations()).check(question.syntax());
             Answer.Remarks remarks = notes.of(question, stale);
-            return run(statement, translation.columns()).with(remarks);
+            Answer answer = run(statement, translation.columns()).with(remarks);
+            if (kept != null) kept.answers.add(job, question, answer);
+            return answer;
         } finally {
             if (kept != null) database.execute("ROLLBACK");
         }
