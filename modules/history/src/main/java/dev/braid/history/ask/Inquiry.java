@@ -11,6 +11,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
+import dev.braid.history.keep.LiveResults;
 import dev.braid.history.keep.Past;
 import dev.braid.history.link.OnLoop;
 import dev.braid.history.sites.Sites;
@@ -76,12 +77,14 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
     private Answer answerByOwnCatalog(Job.Text asked, QuestionInputs outline, Questions.Wanted wanted)
             throws IOException, InterruptedException {
         var wish = new Relations.Wish(outline, asked.nowMillis(), wanted, asker);
-        if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, asked.nowMillis());
-        List<Past> read = wanted == Questions.Wanted.ROWS ? relations.queriesIn(wish) : List.of();
-        List<Job.LeftOut> leftOut = relations.leftOut(wish);
-        Answer answer = answer(new Job.Text(asked.sql(), asked.nowMillis(), leftOut), wish);
-        List<Job.LeftOut> afterwards = relations.leftOut(wish);
-        if (!afterwards.equals(leftOut) && readsRawRows(wish))
+        LiveResults.View before = wanted == Questions.Wanted.ROWS ? awaitNewest(wish) : relations.look(wish);
+        List<Past> read = wanted == Questions.Wanted.ROWS ? Relations.queriesIn(before) : List.of();
+        List<Job.LeftOut> leftOut = Relations.leftOutIn(before);
+        boolean readsRawRows = readsRawRows(wish, Relations.requireReady(before));
+        Answer answer = answer(new Job.Text(asked.sql(), asked.nowMillis(), leftOut), wish, readsRawRows);
+        seat.leave();
+        List<Job.LeftOut> afterwards = Relations.leftOutIn(relations.look(wish));
+        if (!afterwards.equals(leftOut) && readsRawRows)
             throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "a site was suspended or resumed meanwhile; ask again");
         if (!read.stream()
                 .allMatch(past -> past.isLive() || answer.remarks().stale().containsKey(past.name())))
@@ -91,12 +94,11 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
 
     /** A query's past goes with it, and is no longer its tenants' once their column has changed. */
     private void requireUnchanged(List<Past> read, Relations.Wish wish) throws IOException, InterruptedException {
-        seat.leave();
         if (!sites.areAllKnown())
             throw new Unanswered(
                     Unanswered.Cause.UNAVAILABLE,
                     "this node gets no new windows of the query, and can't reach most of the catalog's members, so it may have been dropped; ask at another");
-        if (!newestOf(relations.queriesIn(wish)).equals(newestOf(read)))
+        if (!newestOf(Relations.queriesIn(relations.look(wish))).equals(newestOf(read)))
             throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "a query was dropped or replaced meanwhile; ask again");
     }
 
@@ -114,26 +116,25 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         return List.copyOf(names);
     }
 
-    private boolean readsRawRows(Relations.Wish wish) throws IOException, InterruptedException {
+    private boolean readsRawRows(Relations.Wish wish, Catalog catalog) {
         return wish.wanted() == Questions.Wanted.ROWS
                 && !asker.isTenant()
-                && relations.requireReady().streams().stream()
-                        .anyMatch(stream -> wish.outline().find(stream.name()) != null);
+                && catalog.streams().stream().anyMatch(stream -> wish.outline().find(stream.name()) != null);
     }
 
-    private Answer answer(Job.Text text, Relations.Wish wish) throws IOException, InterruptedException {
+    private Answer answer(Job.Text text, Relations.Wish wish, boolean readsRawRows)
+            throws IOException, InterruptedException {
         QuestionInputs outline = wish.outline();
-        boolean readsRawRows = readsRawRows(wish);
         if (readsRawRows) seat.leave();
         boolean knowsAllSites = readsRawRows && sites.areAllKnown();
-        Catalog catalog = relations.requireReady();
+        Catalog catalog = readsRawRows ? relations.requireReady() : null;
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         seat.take();
         try (Scratch scratch = relations.archives().newScratch()) {
             String directory = scratch.directory() + "/";
             Split split = null;
             List<List<String>> partFiles = List.of();
-            if (readsRawRows) {
+            if (catalog != null) {
                 var columns = new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker);
                 split = Damaged.avoiding(relations.archives(), () -> {
                     try (Scratch files = scratch.inner(0)) {
@@ -194,10 +195,12 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
     }
 
     /** Some console may have shown any window that had ended when the question came. Those that don't come in time are a gap. */
-    private void awaitNewest(QuestionInputs outline, long nowMillis) throws IOException, InterruptedException {
+    private LiveResults.View awaitNewest(Relations.Wish wish) throws IOException, InterruptedException {
         long sinceNanos = System.nanoTime(), waitedMillis = 0;
-        while (relations.awaitsWindows(outline, nowMillis, waitedMillis, asker, caps.patience())) {
-            if (waitedMillis > caps.patience().toMillis()) return;
+        while (true) {
+            LiveResults.View view = relations.look(wish);
+            if (waitedMillis > caps.patience().toMillis()
+                    || !Relations.awaitsWindows(view, wish, waitedMillis, caps.patience())) return view;
             seat.leave();
             effort.stopIfCancelled();
             Thread.sleep(POLL_MILLIS + waitedMillis / 20);

@@ -52,22 +52,17 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     record Wish(QuestionInputs outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
 
     Catalog requireReady() throws IOException, InterruptedException {
-        LiveResults.View view = live.view(_ -> false);
-        requireReady(view);
-        return Objects.requireNonNull(view.catalog());
+        return requireReady(live.view(_ -> false));
     }
 
     /**
      * Whether the question could read a window that has yet to come, and may well come soon. One that reaches the newest
      * window waits only until a console would call the query stale.
      */
-    boolean awaitsWindows(QuestionInputs outline, long nowMillis, long waitedMillis, Asker asker, Duration patience)
-            throws IOException, InterruptedException {
-        for (Past past : live.view(
-                        query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()), nowMillis)
-                .pasts()
-                .values()) {
-            Span bounds = Objects.requireNonNull(outline.find(past.name())).byWindowTime();
+    static boolean awaitsWindows(LiveResults.View view, Wish wish, long waitedMillis, Duration patience) {
+        long nowMillis = wish.nowMillis;
+        for (Past past : view.pasts().values()) {
+            Span bounds = Objects.requireNonNull(wish.outline.find(past.name())).byWindowTime();
             Span needed = awaitedAt(nowMillis, past).within(bounds);
             long windowsToCome =
                     Math.max(needed.to(), past.awaited().to()) - past.awaited().from();
@@ -79,26 +74,20 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return false;
     }
 
-    /** The queries that the question reads, and that have not been dropped as far as this node knows. */
-    List<Past> queriesIn(Wish wish) throws IOException, InterruptedException {
-        return live
-                .view(
-                        query -> wish.outline.find(query.name()) != null && wish.asker.sees(query.tenantColumn()),
-                        wish.nowMillis)
-                .pasts()
-                .values()
-                .stream()
-                .filter(past -> !past.isDropped())
-                .toList();
+    /** With the queries that the question reads. A busy loop takes 3 ms for each look, during which the question may hold an engine. */
+    LiveResults.View look(Wish wish) throws IOException, InterruptedException {
+        return live.view(
+                query -> wish.outline.find(query.name()) != null && wish.asker.sees(query.tenantColumn()),
+                wish.nowMillis);
     }
 
-    /** Of each query that the question reads. */
-    List<Job.LeftOut> leftOut(Wish wish) throws IOException, InterruptedException {
-        return live
-                .view(query -> wish.outline.find(query.name()) != null && wish.asker.sees(query.tenantColumn()))
-                .pasts()
-                .values()
-                .stream()
+    /** Those that have not been dropped, as far as this node knows. */
+    static List<Past> queriesIn(LiveResults.View view) {
+        return view.pasts().values().stream().filter(past -> !past.isDropped()).toList();
+    }
+
+    static List<Job.LeftOut> leftOutIn(LiveResults.View view) {
+        return view.pasts().values().stream()
                 .map(past -> new Job.LeftOut(past.name(), past.leftOut()))
                 .toList();
     }
@@ -109,10 +98,8 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         LiveResults.View view = live.view(
                 query -> (outline.listsAll() || outline.find(query.name()) != null) && asker.sees(query.tenantColumn()),
                 wish.nowMillis);
-        requireReady(view);
-        List<Past> pasts =
-                view.pasts().values().stream().filter(past -> !past.isDropped()).toList();
-        Catalog catalog = Objects.requireNonNull(view.catalog());
+        Catalog catalog = requireReady(view);
+        List<Past> pasts = queriesIn(view);
         List<KeyedTable> keyed = catalog.keyedTables().stream()
                 .filter(table -> asker.sees(table.tenantColumn()))
                 .toList();
@@ -255,10 +242,11 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 Cause.UNKNOWN_NAME, "there is no query, stream or table with a primary key named " + name);
     }
 
-    private static void requireReady(LiveResults.View view) {
+    static Catalog requireReady(LiveResults.View view) {
         if (!view.hasConsoles())
             throw new Unanswered(
                     Cause.NO_CONSOLES, "this node's site has no consoles, so it keeps no results; ask at one that has");
         if (!view.current()) throw new Unanswered(Cause.UNAVAILABLE, "this node is not ready");
+        return Objects.requireNonNull(view.catalog());
     }
 }
