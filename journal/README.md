@@ -183,7 +183,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
-| [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools |
+| [collectors-read-against-their-sources](collectors-read-against-their-sources.md) | What remote write, OTLP, Avro, gzip and traceroutes really promise, and runs with real clients |
+| [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools; what a panel costs |
 | [late-spells](late-spells.md) | What a console node records of late windows, for `braid incidents` |
 | [compressed-bodies](compressed-bodies.md) | Gzip at nodes, and rows with no batch around them |
 | [node-time](node-time.md) | A node's time is carried by monotonic clocks, so a wrong time server seals and deletes nothing |

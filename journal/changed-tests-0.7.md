@@ -186,7 +186,7 @@ A second reader (a model) read these, and ran nothing. The two that are eased ha
 | The rig's probes send no rows from before `open_from` | As strict. A site promises to wait only from then. |
 | With `expired`, only one site has consoles | The old check was wrong, since expired windows rightly get 410. But no such run compares consoles now. |
 | `written.py` excuses a site once a `partial` window has named it | **Eased.** It accepts any value for that site while it is out again, and checks neither the table's age nor the outage's length. Seed 24's outage was about 165 s, where the manual allows a gap after 180, so its gap may be a fault. |
-| `misread-answers.py` accepts 422 while engines are killed | **Eased,** narrowly. A killed engine is blamed on the question, where 503 would be right. No wrong answer is hidden. |
+| `misread-answers.py` accepts 422 while engines are killed | **Eased,** narrowly. A killed engine is blamed on the question, where 503 would be right. No wrong answer is hidden. Such a question now gets 503, and the check is strict again. |
 | `half-at-peak.yaml` got another seed, 300 s for 330, and other times for its exports, after its first run | So that run differs from the three after it. No test was weakened. |
 
 ## With the last losses

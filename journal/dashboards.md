@@ -26,7 +26,8 @@ Windows that wait for late rows are still refused: that shows on a dashboard's f
 
 I logged what SQLAlchemy 1.4, psqlODBC, pgJDBC and both psycopgs send to PostgreSQL 15, and added what they name. [One script](../checks/regressions/history/tools-list-the-catalog.py) makes 17 calls at both servers.
 Three spellings needed more than a view: `indkey` counts from 0, `_pg_expandarray` has a schema, and `json_build_object` is DuckDB's `json_object`. A key's columns are listed in the table's order, since Braid keeps no other.
-SQLAlchemy 2 sends other questions, and has not been tried.
+SQLAlchemy 2.1 sends other questions, and four of the script's calls failed under it. It writes `REGCLASS` in capitals, names two more catalogs, and names a setting by a parameter.
+It also reads a key's columns as an array, which as text would have been taken letter by letter, so a question about the catalog can now give `text[]`. All 17 calls agree under both versions.
 
 A cursor is a portal with a name, and holds one whole answer. A `FETCH` shares its position, and moves it only when it is executed, so one that is described and dropped skips no rows.
 
