@@ -14,6 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Passes on the TCP connections between site mates. It can't delay or lose their packets, so it ends the connections of a
  * site whose own paths are impaired, and the nodes send datagrams instead.
+ *
+ * <p>Each direction has a thread of the kernel's. Virtual threads would queue for a carrier, and so delay every site's
+ * receipts unseen. See journal/the-number.md.
  */
 final class SitePipes {
     private final Map<Socket, String> sitesBySocket = new ConcurrentHashMap<>();
@@ -26,7 +29,7 @@ final class SitePipes {
             try (door) {
                 while (true) {
                     Socket client = door.accept();
-                    Thread.ofVirtual().start(() -> serve(client, node));
+                    Thread.ofPlatform().daemon().start(() -> serve(client, node));
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -45,7 +48,7 @@ final class SitePipes {
         try (client;
                 var server = new Socket(Hosts.LOOPBACK, node.bindPort())) {
             if (impairedSites.contains(node.site())) return;
-            Thread.ofVirtual().start(() -> pump(server, client));
+            Thread.ofPlatform().daemon().start(() -> pump(server, client));
             pump(client, server);
         } catch (IOException nodeIsDown) {
             // The client's socket is closed, which is all that it would learn from the node.

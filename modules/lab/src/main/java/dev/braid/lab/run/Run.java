@@ -69,7 +69,7 @@ public final class Run implements AutoCloseable {
                         launcher,
                         directory.resolve("data"),
                         directory.resolve("logs"),
-                        node -> wrapper(processors.of(plan.nodes().indexOf(node))),
+                        node -> wrapper(scenario, processors.of(plan.nodes().indexOf(node))),
                         scenario.cluster().javaOptions()));
         try {
             emulator = emulated ? new EmulatorProcess(new Launcher(place.labHome(), directory), nodes.reaper) : null;
@@ -92,9 +92,12 @@ public final class Run implements AutoCloseable {
         director = Thread.ofPlatform().daemon().start(() -> steps.run(scenario.steps()));
     }
 
-    /** Nodes yield to the lab, whose lag would spoil the run. */
-    private static List<String> wrapper(@Nullable String cpus) {
-        var wrapper = new ArrayList<>(List.of("nice", "-n", "5"));
+    /**
+     * Nodes yield to the lab, whose lag would spoil the run. A timed run has the machine to itself, so they can yield enough
+     * that hundreds of their threads don't starve the emulator's one.
+     */
+    private static List<String> wrapper(Scenario scenario, @Nullable String cpus) {
+        var wrapper = new ArrayList<>(List.of("nice", "-n", scenario.expect().timed() ? "15" : "5"));
         if (cpus != null) wrapper.addAll(List.of("taskset", "-c", cpus));
         return wrapper;
     }
