@@ -179,7 +179,7 @@ Three parts of the product were read too.
 
 ## The outside check's own changes
 
-A second reader (a model) read these, and ran nothing. The two that are eased have not been mended.
+A second reader (a model) read these, and ran nothing. The first of the two that were eased is strict again: its gap was [a real loss](sums-in-outages.md#when-logs-run-short).
 
 | Change | Verdict |
 | --- | --- |

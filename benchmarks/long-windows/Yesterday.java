@@ -7,18 +7,23 @@ import java.nio.file.*;
 import java.util.*;
 
 /**
- * The recipe "A baseline from yesterday", by prefix, in one slice and under a cluster's limits. The arguments are the number of prefixes and
- * of quarters of an hour. Each prefix has one row in each quarter, and the query lists those that lack yesterday's right mean. It also weighs the
+ * The recipe "A baseline from yesterday", by prefix, under a cluster's limits. The arguments are the number of prefixes and of quarters of an
+ * hour, and perhaps a slice and the number of slices, so that it takes only every so many prefixes. Each prefix has one row in each quarter, and the query lists those that lack yesterday's right mean. It also weighs the
  * table's changes as a query's results, which is what console nodes would have to keep of a hidden query.
  *
- * <pre>java -Xmx6g -cp 'build/lib/*' benchmarks/long-windows/Yesterday.java 60000 97</pre>
+ * <pre>java -Xmx6g -cp 'build/lib/*' benchmarks/long-windows/Yesterday.java 1000000 97 0 16</pre>
  */
 public class Yesterday {
     static final long FIRST = 1_800_000_000L / 86_400 * 86_400;
     static final String STREAM = "CREATE STREAM pings (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, rtt_us BIGINT);";
+    static int slice, slices = 1;
 
     public static void main(String[] args) throws Exception {
         int prefixes = Integer.parseInt(args[0]), quarters = Integer.parseInt(args[1]);
+        if (args.length > 2) {
+            slice = Integer.parseInt(args[2]);
+            slices = Integer.parseInt(args[3]);
+        }
         String recipe = Files.readString(Path.of("docs/recipes.md"))
                 .replaceFirst("(?s).*(CREATE QUERY against_yesterday.*?);\\s*```.*", "$1")
                 .replace("region", "prefix");
@@ -37,7 +42,7 @@ public class Yesterday {
         }
         System.gc();
         long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-        System.out.printf("%d MiB, or %d bytes a key; the dearest window took %.0f ms%n", heap >> 20, heap / prefixes / Math.min(96, quarters), worst);
+        System.out.printf("%d MiB, or %d bytes a key; the dearest window took %.0f ms%n", heap >> 20, heap / (prefixes / slices) / Math.min(96, quarters), worst);
         run.next(List.of());
 
         Rows sums = new ReferenceRun(plan("CREATE QUERY sums AS SELECT THIS_SECOND() AS ts, region, prefix, COUNT(*) AS sent, SUM(rtt_us) AS rtt_us FROM pings GROUP BY region, prefix"), List.of("europe"), FIRST)
@@ -55,7 +60,7 @@ public class Yesterday {
 
     static List<ReferenceRun.Input> input(long window, int prefixes, int quarter) {
         var rows = new Rows(Schema.parse("ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, rtt_us BIGINT"));
-        for (long prefix = 0; prefix < prefixes; prefix++) {
+        for (long prefix = slice; prefix < prefixes; prefix += slices) {
             rows.longs(0).add(1000 * window);
             rows.nets(1).add(new Net(0x2001L << 48 | prefix * 97 << 16, 0, Net.V6 + 48));
             rows.longs(2).add(prefix * 7919 % 200_000 + quarter);
