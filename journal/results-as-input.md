@@ -54,7 +54,7 @@ The simulator draws stacks of up to five levels from seven shapes. Each shape ha
 After that, 29 seeds with one storm passed, and 21 with two. A planted bug that forgets a mark one window early failed three of the first four.
 
 [On six real nodes](../checks/campaigns/stacked-queries.py) at two sites, with two probes and no distance, the example ran while a console node was killed and came back on an empty disk.
-No window was late or wrong. In that one run, the second level came 12 ms after `anomalies` at the median and 26 ms at most, and the third 21 and 38 ms. It was not run at Lanternet's load.
+No window was late or wrong. In that one run, the second level came 12 ms after `anomalies` at the median and 26 ms at most, and the third 21 and 38 ms. [At Lanternet's load](figures-0.7.md), `second-level.yaml` passed.
 
 ## The wrong answers
 
