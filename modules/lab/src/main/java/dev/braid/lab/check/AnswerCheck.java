@@ -98,6 +98,16 @@ final class AnswerCheck {
                 .orElse(List.of());
     }
 
+    /** The sites that any query left out between two times. */
+    Set<String> leftOutBetween(long fromMillis, long untilMillis) {
+        var sites = new TreeSet<String>();
+        for (var byQuery :
+                answers.subMap(fromMillis / 1000, untilMillis / 1000 + 1).values())
+            for (Set<WatchRecord.Answer> copies : byQuery.values())
+                for (WatchRecord.Answer answer : copies) sites.addAll(answer.leftOut());
+        return sites;
+    }
+
     int missingSources(String query, long window) {
         return answers.getOrDefault(window, Map.of()).getOrDefault(query, Set.of()).stream()
                 .mapToInt(WatchRecord.Answer::missingSources)

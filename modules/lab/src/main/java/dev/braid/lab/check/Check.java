@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a run's records against the promises. */
 public final class Check {
@@ -91,7 +92,7 @@ public final class Check {
         if (exported == 0) evidence.findings.add(Promise.EVIDENCE, "no batch was exported");
         for (String sight : evidence.scenario.expect().seen())
             if (!evidence.seen.contains(sight)) evidence.findings.add(Promise.EVIDENCE, "the run never saw " + sight);
-        return report(comparedAnswers, exported, delays, usage);
+        return report(comparedAnswers, exported, delays, usage, ReplicaCheck.run(evidence, results));
     }
 
     /** What each step of a rising load cost, with no answer checked. */
@@ -130,7 +131,11 @@ public final class Check {
     }
 
     private RunReport report(
-            long comparedAnswers, long exported, Map<String, RunReport.Delays> delays, RunReport.Usage usage) {
+            long comparedAnswers,
+            long exported,
+            Map<String, RunReport.Delays> delays,
+            RunReport.Usage usage,
+            RunReport.@Nullable Replaced replaced) {
         List<Phase> phases = evidence.phases.keySet().stream()
                 .map(name -> Phase.of(name, evidence, timings, usage))
                 .toList();
@@ -162,6 +167,7 @@ public final class Check {
                 evidence.mainQuery(),
                 delays,
                 usage,
+                replaced,
                 phases);
     }
 }

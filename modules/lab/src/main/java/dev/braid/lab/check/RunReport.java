@@ -29,6 +29,7 @@ public record RunReport(
         String mainQuery,
         Map<String, Delays> delays,
         Usage usage,
+        @Nullable Replaced replaced,
         List<Phase> phases) {
     private static final int MOST_EXAMPLE_CHARACTERS = 300;
 
@@ -73,6 +74,9 @@ public record RunReport(
             SortedMap<Long, Long> rowsBySecond,
             SortedMap<Long, Long> cpuMillisBySecond,
             Map<String, List<Double>> liveHeapsMib) {}
+
+    /** Replicas of regions' stages: all that left, and those that did for no fault of their region or node while a site was left out. */
+    public record Replaced(int all, int inOtherRegions) {}
 
     public Delays mainDelays() {
         return Objects.requireNonNull(delays.get(mainQuery));
@@ -129,6 +133,10 @@ public record RunReport(
                 usage.meteredNodes(),
                 usage.mostResidentMib(),
                 usage.mbitByRegions().isEmpty() ? "" : ", %.1f Mbit/s between regions".formatted(usage.wanMbit()));
+        if (replaced != null)
+            out.printf(
+                    "Replaced  %d replicas of regions' stages, %d of them while another region's site was left out%n",
+                    replaced.all(), replaced.inOtherRegions());
         if (!phases.isEmpty()) printPhases(out);
         out.println(verdict.sentence);
     }

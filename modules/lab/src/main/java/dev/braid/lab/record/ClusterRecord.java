@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
-/** What was done to one host's nodes, and what they used. The maps are by epoch second. */
+/** What was done to one host's nodes, and what they used. The maps are by epoch second. Departures are null if nobody watched for them. */
 public record ClusterRecord(
         String host,
         List<Fault> faults,
@@ -13,11 +14,15 @@ public record ClusterRecord(
         List<Map<String, Long>> liveHeaps,
         SortedMap<Long, Traffic> traffic,
         List<OverlaySample> overlay,
+        @Nullable List<Departure> departures,
         List<Finding> findings) {
 
     public ClusterRecord {
         overlay = Objects.requireNonNullElse(overlay, List.of());
     }
+
+    /** A serving replica of a region's stage, which left the catalog between two times. */
+    public record Departure(String stage, String region, String node, long fromMillis, long untilMillis) {}
 
     /** One second of all the host's nodes. The memory is the largest node's. Bytes are what they say they sent to other regions. */
     public record Use(long cpuMillis, long residentMib, long regionBytes) {}

@@ -17,6 +17,7 @@ public enum Promise {
     PROMPT_FLAGS("late and stale are shown when due, with a status each second", true),
     NO_LATE_ROWS("a source that keeps sending is never given up on", true),
     ON_TIME("enough windows meet the deadline", true),
+    REPLICAS_STAY("while a site is left out, no replica of another region's stage is replaced", true),
     LIMITS("each phase's figures are within its limits", true);
 
     private final String wording;

@@ -43,6 +43,7 @@ public final class NodeProcesses implements AutoCloseable {
     private final SortedMap<Long, ClusterRecord.Use> use = new TreeMap<>();
     private final List<Map<String, Long>> liveHeaps = new ArrayList<>();
     private final Queue<OverlaySample> overlay = new ConcurrentLinkedQueue<>();
+    private final PlacementWatch placement = new PlacementWatch();
     private long regionBytes;
 
     public NodeProcesses(Plan plan, String host, Setup setup) throws IOException {
@@ -128,6 +129,14 @@ public final class NodeProcesses implements AutoCloseable {
         }
     }
 
+    /** Asks where the replicas are, every ten seconds. Naming a site keeps most of the links off the page. */
+    void watchPlacement(String token) {
+        String page = "/v1/network?site=" + plan.sites().getFirst().name();
+        Runnable sample = () -> getFromAny(page, token).ifPresent(placement::note);
+        meter.scheduleAtFixedRate(
+                () -> Thread.startVirtualThread(sample), millisUntilQuiet(1000), 10_000, TimeUnit.MILLISECONDS);
+    }
+
     /** Asks the nodes what they have sent to other regions, for runs with no emulator to count it. */
     public void measureTraffic(String token) {
         long bytes = 0;
@@ -146,6 +155,7 @@ public final class NodeProcesses implements AutoCloseable {
                 List.copyOf(liveHeaps),
                 traffic,
                 List.copyOf(overlay),
+                placement.departures(),
                 findings.list());
     }
 

@@ -81,6 +81,7 @@ public final class Run implements AutoCloseable {
             throw e;
         }
         if (OverlayFigures.areLimitedBy(scenario)) nodes.watchOverlay(tokens.read());
+        if (!scenario.expect().mayLeaveOut().isEmpty()) nodes.watchPlacement(tokens.read());
         Clock times = Clock.of(scenario, System.currentTimeMillis() / 1000 + LEAD_SECONDS);
         clock = times;
         Consumer<String> sayTimed =

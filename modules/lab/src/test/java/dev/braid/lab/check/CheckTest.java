@@ -51,6 +51,7 @@ class CheckTest {
     private final SortedMap<Long, Integer> lag = new TreeMap<>();
     private final List<Map<String, Long>> heaps = new ArrayList<>();
     private final List<OverlaySample> overlay = new ArrayList<>();
+    private final List<ClusterRecord.Departure> departures = new ArrayList<>();
     private int[] steps = {1, 1, 1, 1, 1, 1, 1, 1};
     private final int[] delays = {300, 300, 300, 300, 300, 300, 300, 300};
     private final int[] flags = new int[WINDOWS];
@@ -231,6 +232,18 @@ class CheckTest {
     }
 
     @Test
+    void catchesAReplicaReplacedWhileAnotherRegionsSiteIsLeftOut() throws IOException {
+        long millis = 1000 * (START + VICTIM);
+        departures.add(new ClusterRecord.Departure("anomalies stage 2", "europe", "ams-1", millis, millis + 999));
+        departures.add(new ClusterRecord.Departure("anomalies stage 2", "north_america", "nyc-1", millis, millis));
+        assertThat(check().replaced()).isEqualTo(new RunReport.Replaced(2, 0));
+        answers.replaceAll(answer -> answer.window() == START + VICTIM ? changed(answer, 0, List.of("nyc")) : answer);
+        RunReport report = check();
+        assertThat(report.replaced()).isEqualTo(new RunReport.Replaced(2, 1));
+        assertThat(report.broken()).extracting(Finding::promise).contains(Promise.REPLICAS_STAY);
+    }
+
+    @Test
     void catchesAGrowingHeap() throws IOException {
         heaps.addAll(List.of(Map.of("ams-1", 100L << 20), Map.of("ams-1", 126L << 20)));
         assertBreaks(Promise.HEAP);
@@ -275,7 +288,14 @@ class CheckTest {
                 List.of(load()),
                 List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of(), new TreeMap<>())),
                 List.of(new ClusterRecord(
-                        Hosts.LOOPBACK, List.of(), new TreeMap<>(), heaps, new TreeMap<>(), overlay, List.of())));
+                        Hosts.LOOPBACK,
+                        List.of(),
+                        new TreeMap<>(),
+                        heaps,
+                        new TreeMap<>(),
+                        overlay,
+                        departures,
+                        List.of())));
     }
 
     private LoadRecord load() {
