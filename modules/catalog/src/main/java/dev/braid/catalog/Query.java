@@ -5,10 +5,10 @@ import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -314,8 +314,10 @@ public record Query(
     /** With every trio that its timeline may come to count. */
     public Query widest() {
         if (timeline.absences().isEmpty()) return this;
-        var all = new TreeSet<>(trios);
-        for (Timeline.Absence absence : timeline.absences()) all.addAll(absence.trios());
+        var all = new ArrayList<>(trios);
+        for (Timeline.Absence absence : timeline.absences())
+            for (String trio : absence.trios()) if (!all.contains(trio)) all.add(trio);
+        Collections.sort(all);
         return changed(copy -> copy.trios = List.copyOf(all));
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Topology {
     private final List<Trio> trioList;
     private final List<Node> nodeList;
     private final List<String> regions;
+    private final Map<String, List<Site>> nearest = new ConcurrentHashMap<>();
 
     public Topology(Collection<Site> sites) {
         for (Site site : sites) {
@@ -80,6 +82,12 @@ public final class Topology {
 
     /** The other sites, nearest first. */
     public List<Site> nearestTo(Site site) {
+        return site.equals(sites.get(site.name()))
+                ? nearest.computeIfAbsent(site.name(), _ -> sortFrom(site))
+                : sortFrom(site);
+    }
+
+    private List<Site> sortFrom(Site site) {
         return siteList.stream()
                 .filter(other -> !other.name().equals(site.name()))
                 .sorted(Comparator.comparingDouble(site::kilometresTo))

@@ -57,8 +57,10 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     }
 
     public void topology(Topology topology) {
-        if (topology.sites().equals(geography.topology().sites())) return;
+        boolean isSame = topology.sites().equals(geography.topology().sites());
+        // The next catalog has this very object, which is quick to compare.
         geography.topology(topology);
+        if (isSame) return;
         links.topologyChanged();
         picker.topologyChanged();
         survey.topologyChanged();

@@ -8,6 +8,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.protocol.StandInCalls;
 import dev.braid.replica.resources.Worker;
+import dev.braid.replica.run.InputBudget;
 import java.util.Objects;
 import java.util.TreeMap;
 
@@ -124,7 +125,9 @@ final class FrameReceiver implements FrameStreams.Sink {
     }
 
     void lookAhead(int windows) {
-        wantedBefore = Math.max(wantedBefore, Math.min(next + windows, listener.limit()));
+        long present = version.plan().windowAt(context.loop.wallMillis());
+        wantedBefore = Math.max(
+                wantedBefore, Math.min(next + InputBudget.worthAsking(windows, next, present), listener.limit()));
         allow();
     }
 

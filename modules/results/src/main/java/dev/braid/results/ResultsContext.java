@@ -16,12 +16,23 @@ import dev.braid.replica.flow.Producer;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.WorkMeter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the cluster: its services, the newest catalog, and the other console nodes. */
 final class ResultsContext {
+    /** The last one that was looked up, since a late query asks several times a second. */
+    private record FinalStage(
+            Query version, Query epoch, @Nullable Producer producer) {
+        @SuppressWarnings("ReferenceEquality") // Comparing plans takes long.
+        boolean gives(Query query, long window) {
+            return query == version && epoch.firstWindow() <= window && window < epoch.endWindow();
+        }
+    }
+
     final Platform platform;
     final Loop loop;
     final NodeId self;
@@ -35,6 +46,7 @@ final class ResultsContext {
 
     private final Messenger messenger;
     private final Gate gate;
+    private final Map<Long, FinalStage> finalStages = new HashMap<>();
     private @Nullable Dataflow dataflow;
     private List<NodeId> peers = List.of();
 
@@ -55,6 +67,7 @@ final class ResultsContext {
 
     void update(Catalog catalog) {
         dataflow = new Dataflow(catalog, self);
+        finalStages.clear();
         Site here = catalog.topology().siteOf(self);
         var first = new ArrayList<NodeId>();
         var rest = new ArrayList<NodeId>();
@@ -81,7 +94,13 @@ final class ResultsContext {
     /** Who gives a window. Null once the version has no replicas, or the window's epoch has been folded away. */
     @Nullable
     Producer finalStage(Query query, long window) {
-        return window < query.timeline().computedFrom() ? null : dataflow().finalStage(query.epochAt(window));
+        if (window < query.timeline().computedFrom()) return null;
+        if (finalStages.get(query.id()) instanceof FinalStage known && known.gives(query, window))
+            return known.producer;
+        Query epoch = query.epochAt(window);
+        Producer producer = dataflow().finalStage(epoch);
+        finalStages.put(query.id(), new FinalStage(query, epoch, producer));
+        return producer;
     }
 
     /** Only a final stage that reads site stages can finish a window inside one site, and so leave no other trace of it. */

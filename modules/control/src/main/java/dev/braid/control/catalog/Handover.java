@@ -69,6 +69,11 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
         };
     }
 
+    /** Whether consoles wait for it to leave a site out. */
+    public boolean leavesOutAtOnce() {
+        return urgent && purpose instanceof Recount;
+    }
+
     /** Whether the query has windows after the change. */
     public boolean goesOn() {
         return purpose instanceof Recount || successor() != null;

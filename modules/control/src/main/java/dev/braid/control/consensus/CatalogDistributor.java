@@ -7,8 +7,10 @@ import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Fields;
+import dev.braid.control.catalog.Handover;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
@@ -48,8 +50,10 @@ public final class CatalogDistributor {
     public void publish(byte[] changes, Predicate<NodeId> listens) {
         EncodedCatalog encoded = EncodedCatalog.apply(store.incoming(), changes);
         if (encoded == null) return;
-        store.offer(encoded);
         ClusterState state = encoded.state();
+        boolean isAwaited = leavesASiteOut(state)
+                || (store.incoming() instanceof EncodedCatalog last && leavesASiteOut(last.state()));
+        store.offer(encoded);
         List<NodeId> members = state.catalog().members();
         var sites = new ArrayList<>(state.topology().sites());
         sites.sort(Comparator.comparing(Site::region));
@@ -62,7 +66,23 @@ public final class CatalogDistributor {
             return;
         }
         for (NodeId member : members) if (!member.equals(channel.self())) push(changes, List.of(member));
-        push(changes, others);
+        if (isAwaited) pushToHeads(changes, sites, listens);
+        else push(changes, others);
+    }
+
+    private static boolean leavesASiteOut(ClusterState state) {
+        return state.handovers().stream().anyMatch(Handover::leavesOutAtOnce);
+    }
+
+    /** The tree's links have mostly been idle, and need a handshake at each level. Those to the groups' heads carry the reports. */
+    private void pushToHeads(byte[] changes, List<Site> sites, Predicate<NodeId> listens) {
+        for (Site site : sites)
+            for (List<NodeId> group : ReportGroups.of(site)) {
+                List<NodeId> listening = group.stream()
+                        .filter(node -> listens.test(node) && !node.equals(channel.self()))
+                        .toList();
+                if (!listening.isEmpty()) send(changes, listening);
+            }
     }
 
     /** A site's nodes share its link, so a copy for each would hold up the next change. Members' sites get theirs directly. */

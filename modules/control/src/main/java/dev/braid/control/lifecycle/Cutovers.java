@@ -145,12 +145,12 @@ final class Cutovers {
      * finishes no more.
      */
     long firstNotGiven(ClusterState state, List<Query> chain, long earliest, boolean broken) {
-        return firstNotGiven(state, chain, earliest, broken, givenBefore(state));
+        return firstNotGiven(state, chain, earliest, broken, givenBefore(state, chain));
     }
 
     /** The first window, from {@code earliest} on, that no version has reached. This needs no trust in any one's progress. */
     long firstNotReached(ClusterState state, List<Query> chain, long earliest) {
-        Map<Partition, Long> given = givenBefore(state);
+        Map<Partition, Long> given = givenBefore(state, chain);
         long end = earliest;
         for (Query query : chain) {
             long reached = reached(state, query, false, given);
@@ -174,7 +174,7 @@ final class Cutovers {
                 .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
         if (areHarmless(state, ending, inDoubt)) return null;
         var unvouched = new ArrayList<Node>();
-        Map<Partition, Long> mayHaveGiven = givenBefore(state);
+        Map<Partition, Long> mayHaveGiven = givenBefore(state, chain);
         for (Node node : inDoubt) {
             List<Testimony> testimonies = byTestimony ? testimonies(state, ending, node.id(), end) : List.of();
             if (testimonies.isEmpty()) unvouched.add(node);
@@ -237,14 +237,16 @@ final class Cutovers {
                 .anyMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), window));
     }
 
-    /** How far each partition's foremost replica has come, among the nodes that are up. */
-    private Map<Partition, Long> givenBefore(ClusterState state) {
+    /** How far the foremost replica of each of a chain's partitions has come, among the nodes that are up. */
+    private Map<Partition, Long> givenBefore(ClusterState state, List<Query> chain) {
         var given = new HashMap<Partition, Long>();
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
             for (Replicas.Report replica : report.replicas())
-                given.merge(replica.partition(), replica.nextWindow(), Math::max);
+                for (Query query : chain)
+                    if (query.id() == replica.partition().query())
+                        given.merge(replica.partition(), replica.nextWindow(), Math::max);
         }
         return given;
     }

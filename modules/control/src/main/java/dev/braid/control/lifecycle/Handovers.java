@@ -104,9 +104,7 @@ public final class Handovers {
     /** Whether consoles wait for a site to be left out, and that is about to be confirmed. Any other change would be agreed first. */
     public boolean isPressing(ClusterState state) {
         return state.handovers().stream()
-                .anyMatch(handover -> handover.urgent()
-                        && handover.purpose() instanceof Handover.Recount
-                        && patience.isFresh(handover));
+                .anyMatch(handover -> handover.leavesOutAtOnce() && patience.isFresh(handover));
     }
 
     long extraLeadWindows() {
@@ -153,6 +151,8 @@ public final class Handovers {
             for (String trio : group.getFirst().admits())
                 draft.open(trio, firstWindowOfNewcomers(state, group, ends), view::livesOf);
             for (int i = 0; i < ends.length; i++) conclude(view, state, draft, group.get(i), ends[i]);
+            if (group.stream().anyMatch(handover -> handover.purpose() instanceof Handover.Recount))
+                draft.followEpochs();
             check(state, draft);
             patience.noteAgreed(
                     group, draft.queries.stream().filter(Query::isOpen).count());

@@ -69,16 +69,27 @@ public final class QuerySites {
     public void renewVersions(ClusterState state, Draft draft) {
         noteSeals(state);
         probations.review(state);
+        Set<String> lagging = lagging(state);
         for (Query query : state.catalog().queries())
             if (query.isOpen() && QueryLife.of(draft, query.name()).allows(QueryLife.Event.RENEW))
                 Fault.contain(
-                        "changing the sites of " + query.name(), () -> renew(state, draft, query), draft.faults::add);
+                        "changing the sites of " + query.name(),
+                        () -> renew(state, draft, query, lagging),
+                        draft.faults::add);
+    }
+
+    /** The open trios that don't keep up. */
+    private Set<String> lagging(ClusterState state) {
+        var lagging = new HashSet<String>();
+        for (Trio trio : state.topology().trios())
+            if (!keepsUp(state, trio) && state.catalog().isOpened(trio.name())) lagging.add(trio.name());
+        return lagging;
     }
 
     /** Its only edit is its last step. */
-    private void renew(ClusterState state, Draft draft, Query query) {
-        if (freeEarlier(state, draft, query)) return;
-        List<String> silent = silentSites(state, query);
+    private void renew(ClusterState state, Draft draft, Query query, Set<String> lagging) {
+        if (freeEarlier(state, draft, query, lagging)) return;
+        List<String> silent = silentSites(state, query, lagging);
         var absent = new ArrayList<>(silent);
         long ready = view.ahead(state.chain(query.name()), leadOf(state, query));
         absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
@@ -188,10 +199,10 @@ public final class QuerySites {
     }
 
     /** Renews a version that can't reach its end because of a site that it need not wait for. False if there is none, or it must wait. */
-    private boolean freeEarlier(ClusterState state, Draft draft, Query open) {
+    private boolean freeEarlier(ClusterState state, Draft draft, Query open, Set<String> lagging) {
         for (Query version : state.epochs(open.name())) {
             if (version.isOpen()) break;
-            List<String> silent = silentSites(state, version);
+            List<String> silent = silentSites(state, version, lagging);
             var leaving = new ArrayList<>(state.suspendedSites());
             leaving.addAll(silent);
             if (isHeldUp(view, state, version, leaving)
@@ -215,16 +226,21 @@ public final class QuerySites {
 
     /** The sites that a query leaves out by its own option: from when they have been silent too long until they have sealed on time for long enough. */
     public List<String> silentSites(ClusterState state, Query query) {
+        return silentSites(state, query, lagging(state));
+    }
+
+    private List<String> silentSites(ClusterState state, Query query, Set<String> lagging) {
         QueryOptions options = query.plan().options();
         if (!options.leavesSitesOut()) return List.of();
         return Zones.trios(state.topology(), query.plan()).stream()
-                .filter(state.catalog()::isOpened)
                 .map(state.topology()::trio)
                 .filter(trio -> !state.suspendedSites().contains(trio.site()))
                 .filter(trio -> query.leftOutSites().contains(trio.site())
-                        ? !keepsUp(state, trio) || probations.lasts(trio.site())
-                        : query.trios().contains(trio.name())
-                                && !keepsUp(state, trio)
+                        ? lagging.contains(trio.name())
+                                || (probations.lasts(trio.site())
+                                        && state.catalog().isOpened(trio.name()))
+                        : lagging.contains(trio.name())
+                                && query.trios().contains(trio.name())
                                 && !awaitsRoom(view, state, query, trio)
                                 && silentMillis(state, trio) >= options.leaveOutAfterMillis())
                 .map(Trio::site)

@@ -70,7 +70,6 @@ final class Recounts {
             LOG.info("From window {}, {} leaves out {}", window, changed.name(), changed.leftOutSites());
             return changed;
         });
-        draft.followEpochs();
     }
 
     private boolean isAway(String site) {

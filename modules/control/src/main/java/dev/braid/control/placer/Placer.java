@@ -54,6 +54,8 @@ public final class Placer {
 
         final Pass endingVersions = new Pass("ending versions", handovers::advance);
         final Pass changingSites = new Pass("changing queries' sites", querySites::renewVersions);
+        final Pass notingSilences =
+                new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view));
 
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
         final List<Pass> prompt = List.of(
@@ -88,7 +90,7 @@ public final class Placer {
                 new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),
                 new Pass("noting seals", new SealMarks(view)::advance),
                 new Pass("noting lost shares", new LostShares(view)::advance),
-                new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
+                notingSilences);
 
         boolean owesReview;
         long ticksToNextRound;
@@ -207,9 +209,12 @@ public final class Placer {
         now.passes.schedule(now.prompt);
         editor.change(
                 draft -> {
-                    if (now.handovers.isPressing(store.state()))
+                    if (now.handovers.isPressing(store.state())) {
                         now.passes.runOnly(now.endingVersions, store.state(), draft);
-                    else now.passes.run(store.state(), draft);
+                        // Otherwise this takes a version of its own, just as every node is busiest.
+                        if (draft.differsFrom(store.state()))
+                            now.passes.runOnly(now.notingSilences, draft.asChanged(store.state()), draft);
+                    } else now.passes.run(store.state(), draft);
                     if (!draft.differsFrom(store.state())) return;
                     draft.failureScores.clear();
                     draft.failureScores.addAll(now.fitness.failureScores());

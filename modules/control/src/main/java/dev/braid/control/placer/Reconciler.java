@@ -19,6 +19,7 @@ import dev.braid.control.placer.MoveBudget.Need;
 import dev.braid.control.table.CheckpointHolders;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ final class Reconciler {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
     private static final long REVIEW_NANOS = Seconds.nanos(10);
     private static final long RETRY_NANOS = Seconds.nanos(5), REHOUSING_NANOS = Seconds.nanos(15);
+    private static final long CATCH_UP_MILLIS = 2000, SLOW_CATCH_UP_MILLIS = 5000;
     private static final int MOST_DOUBLINGS = 4;
 
     private record Needed(Move move, Need need) {}
@@ -134,7 +136,8 @@ final class Reconciler {
         var budget = new MoveBudget(state, draft.moves);
         Plan ready = plan;
         plan = null;
-        if (ready != null) {
+        if (ready != null && mayWaitForConsoles(state, ready)) reviewedVersion = 0;
+        else if (ready != null) {
             for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
             // A cut would call any other move off at once.
             for (Move move : ready.repairs())
@@ -160,6 +163,15 @@ final class Reconciler {
                 draft,
                 move -> !Backlogs.wouldBeDropped(view, state, move)
                         && begin(state, draft, budget, Need.OPTIONAL, move));
+    }
+
+    /** Consoles that catch up after a site was left out come first. Each version costs every node, and each joiner loads those that replay. */
+    private boolean mayWaitForConsoles(ClusterState state, Plan ready) {
+        long since = view.millis() - (incidents.isBehind() ? SLOW_CATCH_UP_MILLIS : CATCH_UP_MILLIS);
+        return state.catalog().queries().stream()
+                        .flatMap(query -> query.timeline().changes().stream())
+                        .anyMatch(change -> change.millis() > since && change.window() <= Windows.of(change.millis()))
+                && ready.repairs().stream().noneMatch(move -> needOfRepair(state, move) == Need.OUTAGE);
     }
 
     /** A zone whose resize was given up waits twice as long each time. No other zone waits for it. */

@@ -67,7 +67,10 @@ public final class Ceilings implements Gate {
      * can't go on without the node's mates anyway, since they are most of a trio that it reads.
      */
     public static boolean binds(Topology topology, Query query, NodeId node) {
-        List<NodeId> mates = ReportGroups.matesOf(node, topology);
+        return binds(topology, query, node, ReportGroups.matesOf(node, topology));
+    }
+
+    private static boolean binds(Topology topology, Query query, NodeId node, List<NodeId> mates) {
         return Dataflow.guards(topology, query, topology.node(node).site())
                 && topology.siteOf(node).trios().stream()
                         .anyMatch(trio -> query.trios().contains(trio.name())
@@ -104,16 +107,16 @@ public final class Ceilings implements Gate {
         topology = state.topology();
         queries.clear();
         bound.clear();
+        var epochs = new HashMap<Long, List<Query>>();
+        List<NodeId> mates = ReportGroups.matesOf(self, state.topology());
         for (Query query : state.running()) {
             queries.put(query.id(), query);
-            List<Query> binding = query.epochs().stream()
-                    .filter(epoch -> binds(state.topology(), epoch, self))
+            List<Query> binding = epochs.computeIfAbsent(query.id(), _ -> query.epochs()).stream()
+                    .filter(epoch -> binds(state.topology(), epoch, self, mates))
                     .toList();
             if (!binding.isEmpty()) bound.put(query.id(), binding);
         }
-        ceilings.keySet()
-                .removeIf(partition ->
-                        !(queries.get(partition.query()) instanceof Query query) || !serves(partition, query.epochs()));
+        ceilings.keySet().removeIf(partition -> !serves(partition, epochs.getOrDefault(partition.query(), List.of())));
     }
 
     private boolean isBoundFor(Partition partition) {

@@ -40,7 +40,11 @@ public final class Dataflow {
     private final Map<Long, Query> queries = new LinkedHashMap<>();
 
     private final Map<String, TrioInput> feeds = new HashMap<>();
+
+    // Every late stream asks for these several times a second.
     private final Map<Long, List<Query>> epochs = new HashMap<>();
+    private final Map<Partition, SequencedMap<Partition, Query>> variants = new HashMap<>();
+    private final Map<String, Double> kilometres = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
@@ -72,6 +76,10 @@ public final class Dataflow {
 
     /** The variants that a placed partition must give, oldest first, each with its query as it sees that: over the epochs that need it. */
     public SequencedMap<Partition, Query> variants(Partition partition) {
+        return variants.computeIfAbsent(partition.placed(), this::findVariants);
+    }
+
+    private SequencedMap<Partition, Query> findVariants(Partition partition) {
         var variants = new LinkedHashMap<Partition, Query>();
         for (Query epoch : epochs.computeIfAbsent(partition.query(), this::epochsOf))
             if (hasZoneOf(epoch, partition))
@@ -81,7 +89,7 @@ public final class Dataflow {
                         epoch,
                         (one, other) ->
                                 other.spanning(one.firstWindow(), Math.max(one.endWindow(), other.endWindow())));
-        return variants;
+        return Collections.unmodifiableSequencedMap(variants);
     }
 
     private boolean hasZoneOf(Query epoch, Partition partition) {
@@ -283,11 +291,15 @@ public final class Dataflow {
 
     /** By distance from this node, which comes first itself. */
     public List<NodeId> nearestFirst(List<NodeId> nodes) {
-        Site here = siteOf(self);
         return nodes.stream()
-                .sorted(Comparator.comparing((NodeId node) -> !node.equals(self))
-                        .thenComparingDouble(node -> here.kilometresTo(siteOf(node))))
+                .sorted(Comparator.comparingDouble(this::kilometresTo))
                 .toList();
+    }
+
+    private double kilometresTo(NodeId node) {
+        if (node.equals(self)) return -1;
+        Site site = siteOf(node);
+        return kilometres.computeIfAbsent(site.name(), _ -> siteOf(self).kilometresTo(site));
     }
 
     /**

@@ -24,7 +24,7 @@ public final class Horizons {
         return atStage(query, stage, limit(query));
     }
 
-    static long atStage(Query query, int stage, long limit) {
+    public static long atStage(Query query, int stage, long limit) {
         return limit == Query.OPEN ? limit : limit - leastLag(query.plan(), stage);
     }
 

@@ -85,12 +85,12 @@ public final class Assignment {
         return query;
     }
 
-    /** What its newest run held after its last step. */
     /** The query's window that is under way by this node's clock. The clock may be wrong, so this steers effort and never content. */
     public long liveEdge() {
         return query.plan().windowAt(context.loop().wallMillis());
     }
 
+    /** What its newest run held after its last step. */
     public long stateBytes() {
         return stateBytes;
     }
@@ -139,6 +139,11 @@ public final class Assignment {
     /** The first window that it may not compute. */
     public long limit() {
         return Horizons.limit(query, partition.stage());
+    }
+
+    /** The first window that no epoch needs of it. */
+    long end() {
+        return Horizons.atStage(query, partition.stage(), query.endWindow());
     }
 
     /** Whether the catalog has it here, and consumers don't read it yet. A stand-in is not in the catalog. */

@@ -42,6 +42,11 @@ public final class InputBudget {
         return heldBytes > flowingBytes() * 3 / 2;
     }
 
+    /** Of so many windows from one on. Senders keep track of each, so asking far into the future only costs them. */
+    public static int worthAsking(int windows, long from, long present) {
+        return (int) Math.min(windows, Math.max(0, present - from) + LIVE_WINDOWS);
+    }
+
     /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;

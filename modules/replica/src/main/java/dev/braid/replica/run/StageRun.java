@@ -211,11 +211,20 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** Follows the catalog. */
     public void connect() {
         for (ZoneInput input : inputs) {
+            if (isOver()) {
+                input.close();
+                continue;
+            }
             assignment.connect(input);
             allow(input, true);
         }
         seeds.connect();
         loop.defer(this::pump);
+    }
+
+    /** Its producers may go on for a later epoch, and would send it all the windows that it had allowed. A later catalog may connect it again. */
+    private boolean isOver() {
+        return next >= assignment.end();
     }
 
     /** Tells a run that began with a snapshot, and has not been on time since, how far its donors have come. */
@@ -376,7 +385,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private void allow(ZoneInput input, boolean free) {
         long from = nextOf(input);
         boolean blocking = input.window() == from && input.readyBytes() < 0;
-        int windows = lookAhead(!blocking && stalled());
+        int windows = InputBudget.worthAsking(lookAhead(!blocking && stalled()), from, assignment.liveEdge());
         if (free || input.allowedBefore() < from + windows * 3 / 5)
             input.allowBefore(Math.min(from + windows, limitOf(input)));
     }
@@ -631,7 +640,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         windowBytes = 0;
         burstBytes = burstBytes * 7 / 8;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));
-        for (ZoneInput input : inputs) allow(input, false);
+        if (isOver()) inputs.forEach(ZoneInput::close);
+        else for (ZoneInput input : inputs) allow(input, false);
     }
 
     private void endLoading() {
