@@ -157,6 +157,18 @@ class RoutineOutageTest extends OutageScenario {
         checkResults();
     }
 
+    /** Its region's last window is left only on a replica at the other console site, whose final replica may not read that. */
+    @Test
+    void aWindowThatOnlyABarredTwinHasIsPassedOn() {
+        start(3, 5, SQL.replaceAll("(?s)CREATE QUERY recent_slow.*", ""));
+        assertThat(cluster.placers()).noneMatch(node -> node.name().startsWith("s0-"));
+        Runnable heal = cut("s0");
+        assertThat(millisUntilLiveWithout("s0")).isLessThan(5000);
+        heal.run();
+        awaitAllSites(60);
+        checkResults();
+    }
+
     @ParameterizedTest
     @CsvSource({"0, true", "40, false", "120, false", "200, false"})
     void consolesAgreeWheneverTheirOwnSiteIsCutOff(int millisAfterAWindow, boolean siteHears) {

@@ -275,9 +275,12 @@ public final class Dataflow {
                     .toList();
             List<String> sites =
                     senders.stream().map(node -> siteOf(node).name()).distinct().toList();
-            List<NodeId> standIns = StandInNodes.of(catalog.topology(), query, stage, senders, nodes).stream()
-                    .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
-                    .toList();
+            List<NodeId> standIns =
+                    StandInNodes.of(catalog.topology(), queries.getOrDefault(query.id(), query), stage, senders, nodes)
+                            .stream()
+                            .filter(node ->
+                                    !elsewhereOnly || !siteOf(node).name().equals(here))
+                            .toList();
             producers.add(new Producer(
                     partition.inVariant(variant),
                     senders,

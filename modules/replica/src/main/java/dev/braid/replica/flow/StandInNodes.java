@@ -16,21 +16,25 @@ import java.util.stream.Stream;
 public final class StandInNodes {
     private StandInNodes() {}
 
-    /** One for each of the {@code silent} among a partition's serving replicas, where there is any. */
+    /**
+     * One for each of the {@code silent} among a partition's serving replicas, where there is any.
+     *
+     * @param query as the catalog has it. The sites that it has left out may be beyond a cut, while earlier windows are still owed.
+     */
     public static List<NodeId> of(
             Topology topology, Query query, int stage, List<NodeId> silent, List<NodeId> replicas) {
         boolean last = stage == query.finalStage();
         // A final stage gets only console nodes, which every handover awaits.
         return silent.stream()
-                .flatMap(node -> neighbourOf(topology, node, last, replicas).stream())
+                .flatMap(node -> neighbourOf(topology, node, last, replicas, query.leftOutSites()).stream())
                 .filter(node -> !last || topology.siteOf(node).consoles())
                 .distinct()
                 .toList();
     }
 
-    /** The next node at its site that has no replica, or else the first of the nearest site that has none. */
+    /** The next node at its site that has no replica, or else the first of the nearest site that has none and counts. */
     private static Optional<NodeId> neighbourOf(
-            Topology topology, NodeId node, boolean needsConsoles, List<NodeId> replicas) {
+            Topology topology, NodeId node, boolean needsConsoles, List<NodeId> replicas, List<String> leftOut) {
         Site own = topology.siteOf(node);
         Site site = needsConsoles && !own.consoles()
                 ? nearest(own, topology.sites().stream().filter(Site::consoles)).orElse(own)
@@ -38,9 +42,13 @@ public final class StandInNodes {
         var mates = new ArrayList<>(site.nodes().stream().map(Node::id).toList());
         Collections.rotate(mates, -own.nodes().indexOf(topology.node(node)));
         mates.removeAll(replicas);
-        if (!mates.isEmpty()) return Optional.of(mates.getFirst());
+        // A left-out site's consoles may still need a final stage of their own.
+        if (!mates.isEmpty() && (needsConsoles || !leftOut.contains(site.name()))) return Optional.of(mates.getFirst());
         List<Site> taken = replicas.stream().map(topology::siteOf).toList();
-        return nearest(site, topology.sites().stream().filter(other -> !taken.contains(other)))
+        return nearest(
+                        site,
+                        topology.sites().stream()
+                                .filter(other -> !taken.contains(other) && !leftOut.contains(other.name())))
                 .flatMap(other -> other.nodes().stream().map(Node::id).findFirst());
     }
 

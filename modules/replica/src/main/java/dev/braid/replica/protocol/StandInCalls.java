@@ -3,7 +3,9 @@ package dev.braid.replica.protocol;
 import dev.braid.cluster.NodeId;
 import dev.braid.replica.flow.Producer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One consumer's calls for nodes to stand in for a producer, while the replicas that it would read are silent. */
 public final class StandInCalls {
@@ -31,6 +33,12 @@ public final class StandInCalls {
             if (nanos > 0) return nanos;
             called = Producer.racing(producer.standIns());
         } else if (poller.anyHasReached(producer, needed)) called = List.of();
+        else if (late
+                && Collections.disjoint(called, producer.standIns())
+                && poller.nanosUntilSilent(producer, needed) == 0)
+            // The first ones may be at a site that has since been left out.
+            called = Stream.concat(called.stream(), Producer.racing(producer.standIns()).stream())
+                    .toList();
         for (NodeId node : called) poller.callStandIn(node, producer, needed);
         if (!called.equals(before)) changed.run();
         return Long.MAX_VALUE;
