@@ -64,7 +64,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the replicas that the catalog puts on this node, and the site stages that consumers ask of it. */
@@ -358,16 +357,16 @@ public final class ReplicaHost implements Replicas {
             if (query != null && replica.isCalled() && flow.queryOf(partition) != null) assigned.put(partition, query);
             else standIns.remove(partition);
         }
-        Set<Partition> placedBefore =
-                replicas.keySet().stream().map(Partition::placed).collect(Collectors.toSet());
+        var placedBefore = new HashMap<Partition, StageReplica>();
+        replicas.forEach((partition, replica) -> placedBefore.putIfAbsent(partition.placed(), replica));
         for (Partition partition : List.copyOf(replicas.keySet()))
             if (!assigned.containsKey(partition)) retire(partition);
         assigned.forEach((partition, query) -> {
             kept.add(StageReplica.directory(query, partition));
             StageReplica replica = replicas.get(partition);
             if (replica != null) replica.update(flow);
-            else if (placedBefore.contains(partition.placed()) && flow.servesHere(partition))
-                start(flow, query, partition).beginEpoch();
+            else if (placedBefore.get(partition.placed()) instanceof StageReplica former && flow.servesHere(partition))
+                start(flow, query, partition).beginEpochAfter(former);
             else start(flow, query, partition);
         });
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);

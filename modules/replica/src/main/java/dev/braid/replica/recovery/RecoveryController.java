@@ -63,6 +63,7 @@ public final class RecoveryController {
     private @Nullable StateCopy fetch;
     private long snapshotsFromNanos;
     private long reached;
+    private long heldUpUntil;
     private boolean startedOver;
 
     public RecoveryController(
@@ -105,8 +106,16 @@ public final class RecoveryController {
     /** Consoles wait for an epoch that has begun in the past, and its twins are no further. */
     public void startIfHeldUp() {
         long behind = assignment.liveEdge() - assignment.query().firstWindow();
-        if (live == null && behind > 0 && behind <= HELD_UP_WINDOWS)
-            replayTo(Horizons.firstNeeded(assignment.query(), assignment.partition.stage()), Pace.URGENT_CATCH_UP);
+        if (behind <= 0 || behind > HELD_UP_WINDOWS) return;
+        if (live != null) live.pace(Pace.URGENT_CATCH_UP);
+        else replayTo(Horizons.firstNeeded(assignment.query(), assignment.partition.stage()), Pace.URGENT_CATCH_UP);
+        heldUpUntil = assignment.query().firstWindow() + HELD_UP_WINDOWS;
+    }
+
+    /** The policy would wait for wants and for its twins' answers, and one of those may be at the lost site. */
+    private boolean isHeldUp(StageRun run) {
+        if (run.settled() || assignment.liveEdge() > heldUpUntil) heldUpUntil = 0;
+        return heldUpUntil > 0;
     }
 
     /** Follows the catalog. */
@@ -146,6 +155,7 @@ public final class RecoveryController {
                 moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, 0, twins);
             return;
         }
+        if (isHeldUp(before)) return;
         before.follow(twins.next());
         long target = wanted == Outlets.NONE ? twins.next() : wanted;
         // A replay that starts slowly would be begun again and again for a gain of a few windows.
@@ -231,6 +241,7 @@ public final class RecoveryController {
         if (live == null) return;
         reached = isFillingHistory() ? live.next() : live.gives();
         startedOver = false;
+        heldUpUntil = 0;
         live.close();
         live = null;
     }

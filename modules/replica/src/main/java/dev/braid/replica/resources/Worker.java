@@ -64,6 +64,11 @@ public final class Worker {
         return shared;
     }
 
+    /** For one that takes over like work, and so need not begin in the background to show what that costs. */
+    public void expectAsMuchAs(Worker former) {
+        if (former.measured) endWindow(former.meanNanos);
+    }
+
     /** Whether its awaited work runs ahead of the background. */
     public boolean isAffordable() {
         return priority(true) != Loop.Priority.BACKGROUND;

@@ -130,7 +130,8 @@ public final class StageReplica {
     }
 
     /** For a new variant of a partition that this node already serves. */
-    public void beginEpoch() {
+    public void beginEpochAfter(StageReplica former) {
+        assignment.worker.expectAsMuchAs(former.assignment.worker);
         recovery.startIfHeldUp();
     }
 
