@@ -37,7 +37,7 @@ public final class ManyOutages {
     }
 
     public static void main(String[] args) {
-        new ManyOutages(Integer.getInteger("sites", 250)).run(Integer.getInteger("outages", 1000), Integer.getInteger("together", 5));
+        new ManyOutages(Integer.getInteger("sites", 250)).run(Integer.getInteger("outages", 1000), Integer.getInteger("together", 10));
     }
 
     private void run(int outages, int together) {
@@ -55,14 +55,14 @@ public final class ManyOutages {
                 .toList());
         Collections.shuffle(sites, random);
         System.out.printf("%d nodes%n%8s %8s %9s %9s %9s %10s %12s %12s%n", world.machines().size(),
-                "outages", "seconds", "versions", "replicas", "absences", "catalog kB", "placer ms/s", "most to live");
+                "outages", "seconds", "epochs", "replicas", "absences", "catalog kB", "placer ms/s", "most to live");
         long start = world.millis(), since = start, charged = 0, worst = 0;
         for (int done = together; done <= outages; done += together) {
             Collections.rotate(sites, together);
             worst = Math.max(worst, lose(List.copyOf(sites.subList(0, together))));
             if (done % 50 != 0) continue;
             System.out.printf("%8d %8d %9d %9d %9d %10d %12.1f %12d  %s%n", done, (world.millis() - start) / 1000,
-                    cluster.catalog().queries().size(), cluster.catalog().replicas().size(), cluster.catalog().pastAbsences().size(),
+                    cluster.catalog().queries().stream().mapToInt(query -> query.epochs().size()).sum(), cluster.catalog().replicas().size(), cluster.catalog().pastAbsences().size(),
                     placer.disk().copy("catalog/").entrySet().stream().filter(file -> !file.getKey().contains("steps")).mapToInt(file -> file.getValue().length).max().orElse(0) / 1000,
                     (placer.chargedNanos() - charged) / 1e3 / (world.millis() - since), worst, cluster.placers());
             charged = placer.chargedNanos();

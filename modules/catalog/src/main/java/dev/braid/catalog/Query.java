@@ -5,7 +5,6 @@ import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -314,11 +313,9 @@ public record Query(
     /** With every trio that its timeline may come to count. */
     public Query widest() {
         if (timeline.absences().isEmpty()) return this;
-        var all = new ArrayList<>(trios);
-        for (Timeline.Absence absence : timeline.absences())
-            for (String trio : absence.trios()) if (!all.contains(trio)) all.add(trio);
-        Collections.sort(all);
-        return changed(copy -> copy.trios = List.copyOf(all));
+        var all = new LinkedHashSet<>(trios);
+        for (Timeline.Absence absence : timeline.absences()) all.addAll(absence.trios());
+        return changed(copy -> copy.trios = all.stream().sorted().toList());
     }
 
     /** Each stretch of windows with the same sites, as if it were a version of its own. Those that have been folded away are left out. */
@@ -449,8 +446,9 @@ public record Query(
         void leaveOut(List<Timeline.Absence> absences) {
             leftOutSites =
                     absences.stream().map(Timeline.Absence::site).sorted().toList();
-            var counted = new ArrayList<>(trios);
-            for (Timeline.Absence absence : absences) counted.removeAll(absence.trios());
+            if (absences.isEmpty()) return;
+            var counted = new LinkedHashSet<>(trios);
+            for (Timeline.Absence absence : absences) absence.trios().forEach(counted::remove);
             trios = List.copyOf(counted);
         }
 

@@ -55,7 +55,7 @@ final class Retirement {
         for (Query query : state.catalog().queries()) {
             if (state.findHandover(query.name()) != null) continue;
             if (query.isOpen()) {
-                foldOldestEpoch(state, draft, query);
+                foldOldEpochs(state, draft, query);
             } else if (!running.contains(query)) {
                 if (agesFrom(query) < loop.clock().keptFrom(view.present(query.plan()), draft.keepWindows)
                         && !awaitsMend(state, query)
@@ -76,17 +76,20 @@ final class Retirement {
         draft.followEpochs();
     }
 
-    /** Once the consoles have all its windows, nothing computes them again. */
-    private void foldOldestEpoch(ClusterState state, Draft draft, Query version) {
-        if (version.timeline().changes().size() < 2
-                || state.chain(version.name()).size() > 1) return;
-        Timeline folded = version.timeline().folded();
-        long end = folded.computedFrom();
-        if (end > version.firstWindow() && !haveConsoles(state, version.spanning(version.firstWindow(), end))) return;
-        for (LeftOutSpan span : LeftOutSpan.of(version))
-            if (span.endWindow() <= end)
-                PastAbsence.add(draft.pastAbsences, span, version.lineage().firstVersion());
-        draft.changeVersion(version.id(), query -> query.with(folded));
+    /** Once the consoles have all of an epoch's windows, nothing computes them again. */
+    private void foldOldEpochs(ClusterState state, Draft draft, Query open) {
+        if (open.timeline().changes().size() < 2 || state.chain(open.name()).size() > 1) return;
+        for (Query version = open; version.timeline().changes().size() > 1; ) {
+            Timeline folded = version.timeline().folded();
+            long end = folded.computedFrom();
+            if (end > version.firstWindow() && !haveConsoles(state, version.spanning(version.firstWindow(), end)))
+                return;
+            for (LeftOutSpan span : LeftOutSpan.of(version))
+                if (span.endWindow() <= end)
+                    PastAbsence.add(draft.pastAbsences, span, version.lineage().firstVersion());
+            draft.changeVersion(version.id(), query -> query.with(folded));
+            version = version.with(folded);
+        }
     }
 
     private void forgetAbsences(ClusterState state, Draft draft) {
