@@ -79,7 +79,6 @@ public final class ManyOutages {
         await(() -> consoles.stream().allMatch(console -> !console.isLagging() && leftOutAt(console).containsAll(sites)));
         long millis = world.millis() - start;
         heal.run();
-        if (Boolean.getBoolean("verbose")) System.out.println(sites + " " + millis + " at " + world.millis() / 1000 % 100_000);
         world.runFor(Duration.ofMillis(random.nextInt(1000, 2000)));
         return millis;
     }

@@ -11,6 +11,9 @@ import dev.braid.cluster.Site;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.world.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +66,20 @@ class RoutineOutageTest extends OutageScenario {
             assertThat(after.pastAbsencesOf(query)).singleElement().satisfies(span -> assertNames(query, span));
         }
         checkResults();
+    }
+
+    /** Each region here has two sites, so the twin that would say that the replay is needed is at the lost one. */
+    @Test
+    void resultsAreLiveWithinASecondOfTheDecision() throws IOException {
+        String anomalies = Files.readString(Path.of(System.getProperty("braid.root"), "examples", "lanternet.sql"))
+                .replace("regional_feeds = 'standby'", "leave_out_after = '2 s'")
+                .replaceAll("(?s)CREATE QUERY region_health.*(?=CREATE VIEW degraded)", "");
+        start(1, 10, anomalies);
+        run(20);
+        String site = bystanders().getFirst();
+        cut(site);
+        await(5, () -> cluster.catalog().queries().getFirst().leftOutSites().contains(site));
+        assertThat(millisUntilLiveWithout(site)).isLessThan(1000);
     }
 
     /** The first has consoles, so its nodes would be in doubt at the later cuts if they could have got past the first. */
