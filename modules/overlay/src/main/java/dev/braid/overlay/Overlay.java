@@ -20,6 +20,7 @@ import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** One node's part of the overlay. It starts listening when it is made. */
 public final class Overlay implements Messenger, FrameStreams, Routes {
@@ -157,6 +158,11 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     @Override
     public List<Flow> flows() {
         return links.peers().stream().map(Peer::flow).filter(Objects::nonNull).toList();
+    }
+
+    @Override
+    public OptionalLong heardNanos(NodeId node) {
+        return links.existing(node.code()) instanceof Peer peer ? peer.heardNanos() : OptionalLong.empty();
     }
 
     @Override

@@ -59,7 +59,7 @@ public final class ClusterView {
         long mentionedNanos;
         long aliveNanos;
 
-        /** When another member of its trios last had a session with it. */
+        /** When another member of its trios last had a session with it, or any node heard it while an epoch had it fenced off. */
         OptionalLong sessionNanos = OptionalLong.empty();
 
         long upSinceNanos;
@@ -510,8 +510,10 @@ public final class ClusterView {
         seen.said = Health.UP;
         seen.heard = true;
         seen.aliveNanos = now;
-        if (liveness.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))
-            absorb(liveness.node(), seen, ReportCodec.read(liveness.report()), thenNanos);
+        if (liveness.report().length == 0 || (seen.report != null && thenNanos - seen.reportNanos < 0)) return;
+        NodeReport report = ReportCodec.read(liveness.report());
+        report.peersAwayMillis().forEach((peer, millis) -> noteSession(peer, millis + liveness.ageMillis()));
+        absorb(liveness.node(), seen, report, thenNanos);
     }
 
     private void noteSession(NodeId node, long awayMillis) {
@@ -524,7 +526,6 @@ public final class ClusterView {
         seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
         seen.reportNanos = thenNanos;
-        report.peersAwayMillis().forEach(this::noteSession);
         foremostOriginMillis = OptionalLong.empty();
         seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));
         if (seen.originsMillis.size() > KEPT_ORIGINS) seen.originsMillis.removeFirst();

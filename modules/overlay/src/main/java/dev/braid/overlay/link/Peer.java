@@ -21,6 +21,7 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The link to another node. Everything that happens to it in one pass of the loop is answered in one flush. */
@@ -59,6 +60,7 @@ public final class Peer implements Link {
     private boolean closed;
     private long usedAt;
     private long heardAt;
+    private boolean wasHeard;
     private double bytesPerSecond;
 
     Peer(Links links, Node node) {
@@ -155,6 +157,10 @@ public final class Peer implements Link {
         return links.conditions.starved() || paths.primary.path().jammed(links.loop.nanos());
     }
 
+    public OptionalLong heardNanos() {
+        return wasHeard ? OptionalLong.of(heardAt) : OptionalLong.empty();
+    }
+
     public Direct direct() {
         Path path = paths.direct;
         return new Direct(
@@ -207,6 +213,7 @@ public final class Peer implements Link {
             if (cluster == Membership.NONE) nameCluster();
         } else if (verdict == Session.Verdict.PAIRED) cluster = Membership.NONE;
         heardAt = now;
+        wasHeard = true;
         flushSoon();
         if (verdict == Session.Verdict.PAIRED) restart(header.route(), now);
         if (ack != null) paths.acknowledged(ack, now);
