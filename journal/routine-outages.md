@@ -38,7 +38,7 @@ The hold and the proof have no exhaustive model.
 ### A second loss
 
 A silent node is in doubt for a minute. So after a console site was left out, the loss of any other site would have waited for an operator. But a site that was out of reach before an epoch was decided can't have shown its token.
-Each change now records who was out of reach, and those nodes are not in doubt while they stay silent. This rests on what the minute's rule assumes too: a node that neither the placer nor its trios hear gets no frames.
+Each change now records who was out of reach, and those nodes are not in doubt while they stay silent. This rested on what the minute's rule assumes too: a node that neither the placer nor its trios hear gets no frames. That is [false for a moment](after-a-loss.md#two-faults-on-the-way) at a return.
 
 ## Where the time goes
 
@@ -66,7 +66,7 @@ A run of 250 sites and 50 queries had not got through its first outage after 14 
 
 ## On real processes
 
-`scenarios/come-and-go.yaml` has 60 sites and 50 queries, with limits of 5 s for one loss and 8 s for three. Its [one result](figures-0.7.md#sites-that-come-and-go) missed them all, with right answers. Before that, its 180 nodes were not ready within the lab's 180 s on a quiet machine, at 8a7f06b0, and nor were those of another scenario of 60 sites.
+`scenarios/come-and-go.yaml` has 60 sites and 50 queries, with limits of 5 s for one loss and 8 s for three. Its [one result](figures-0.7.md#sites-that-come-and-go) missed them all, with right answers, and [later ones](after-a-loss.md) met most. Before that, its 180 nodes were not ready within the lab's 180 s on a quiet machine, at 8a7f06b0, and nor were those of another scenario of 60 sites.
 Of two more starts at 9e36b947, one formed after about 160 s, as 7e0386d6 did after about 150. In the other, no node of one site had answered after 100 s, which I have not traced.
 
 ## Wrong guesses

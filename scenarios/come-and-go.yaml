@@ -18,11 +18,11 @@ steps:
 # A window ends 0.7 s after each of the first losses, so these limits are 5 s and 8 s from the loss.
 phases:
   calm: {from: 0, until: 10}
-  cut: {from: 10, until: 15, at_most: {max_ms: 4300}}
+  cut: {from: 10, until: 15, at_most: {max_ms: 4300, slowest_p99_ms: 4300}}
   out: {from: 15, until: 35}
-  killed: {from: 35, until: 40, at_most: {max_ms: 4300}}
+  killed: {from: 35, until: 40, at_most: {max_ms: 4300, slowest_p99_ms: 4300}}
   further_fault: {from: 40, until: 75}
-  three: {from: 75, until: 88, at_most: {max_ms: 7300}}
+  three: {from: 75, until: 88, at_most: {max_ms: 7300, slowest_p99_ms: 7300}}
   returns: {from: 88, until: 175}
 expect:
   on_time_except: [[10, 15], [35, 40], [75, 88]]
