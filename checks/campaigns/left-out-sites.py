@@ -1,23 +1,27 @@
 #!/usr/bin/env python3
-"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long] [mature] [lonely]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
+"""left-out-sites.py SEED [SECONDS [QUERIES [SITES]]] [orders] [rough] [long] [mature] [lonely] [stacked] [pairs]: sites go and return in overlapping outages, and flap, while placers die and queries are replaced.
 
 Every window must come once and in order, be the same at all consoles, those at lost sites too, and equal the answer over the sites that it says it
 counts. There are drawn queries, tables, a long window, stacked queries and a dashboard's question. With `orders`, an operator also suspends and resumes sites.
 `rough` leaves little calm, and has only two regions, so that none loses its last site and most changes are made in place.
-`long` has an outage that outlasts the retention. With `mature` it begins after two minutes, when tables have checkpoints. No table may keep a gap. With `lonely`, three regions have one site each."""
+`long` has an outage that outlasts the retention. With `mature` it begins after two minutes, when tables have checkpoints. No table may keep a gap. With `lonely`, three regions have one site each.
+With `stacked`, the drawn queries read each other, up to five levels high, and disks are lost more often.
+With `pairs`, a left-out console site is back for a moment, and is then cut off along with a second site."""
 from rig import *
 from rig.drawn import *
 from rig.judging import Recorder
+from rig.stacks import Layer, Reading, Top, drawn_stacks, redrawn
 from rig.wide import WideCluster
 from rig.written import *
 
 numbers = [int(word) for word in sys.argv[1:] if word.isdigit()]
 SEED, SECONDS, QUERIES, SITES = numbers + [1, 200, 10, 5][len(numbers):]
-LONG = "long" in sys.argv
+LONG, STACKED = "long" in sys.argv, "stacked" in sys.argv
 GAPS = (1, 8) if "rough" in sys.argv else (6, 25)
 draw = random.Random(SEED)
 first = {**WRITTEN, "waits": Query(draw),
-         **{f"q{n}": Query(draw, [draw.choice([LEAVES] * 3 + ["leave_out_after = '6 s'"])]) for n in range(QUERIES)}}
+         **(drawn_stacks(draw, QUERIES, [LEAVES]) if STACKED else
+            {f"q{n}": Query(draw, [draw.choice([LEAVES] * 3 + ["leave_out_after = '6 s'"])]) for n in range(QUERIES)})}
 names = ["ams", "nyc", "fra", "chi", *(["lon", "tyo"][::1 if "rough" in sys.argv else -1]), "bom"][:SITES]
 names = ["ams", "nyc", "fra", "tyo", "los"] if "lonely" in sys.argv else names
 c = WideCluster({site: {"nodes": 3, "consoles": site in names[:3]} for site in names},
@@ -40,7 +44,7 @@ def set_cut(site, is_cut):
 def outages(n):
     r = random.Random(f"{SEED}/outages/{n}")
     while time.sleep(r.uniform(*GAPS)) or time.time() < end:
-        kind, seconds = r.choice(["cut", "cut", "power", "pause", "flap", "placer", "disk", "deaf", "mute", "node"] + ["order"] * 2 * ("orders" in sys.argv)), r.choice([2, 3, 5, 8, 15])
+        kind, seconds = r.choice(["cut", "cut", "power", "pause", "flap", "placer", "disk", "deaf", "mute", "node"] + ["order"] * 2 * ("orders" in sys.argv) + ["disk"] * 2 * STACKED), r.choice([2, 3, 5, 8, 15])
         placer = kind == "placer" and c.placer(r.choice(c.nodes))
         with lock:
             site = placer[:3] if placer else r.choice(names + names[3:])
@@ -57,6 +61,7 @@ def outages(n):
             node = r.choice(nodes)
             if (page := c.api("ok-to-stop?nodes=" + node, seconds=5))[0] == 200 and page[1].get("ok"):
                 c.kill(node), c.wipe(node), c.start(node)
+                record.tally["emptied disks"] += 1
                 need(c.ready(node), node + " did not come back")
         elif kind in ("deaf", "mute"):
             with lock:
@@ -85,12 +90,27 @@ def long_outage():
     out.clear()
 
 
+def pairs():
+    r = random.Random(f"{SEED}/pairs")
+    while time.sleep(r.uniform(12, 20)) or time.time() < end:
+        site = r.choice(names[:3])
+        second, moment = r.choice([other for other in names if other != site]), r.uniform(0.2, 1)
+        say(f"FAULT {site} is back for {moment:.1f} s, and goes again with {second}")
+        record.tally["pairs"] += 1
+        set_cut(site, True), time.sleep(r.uniform(5, 9)), set_cut(site, False), time.sleep(moment)
+        c.cut(both := c.at[site] + c.at[second]), time.sleep(r.uniform(5, 10)), c.wan("heal", both, c.others(both))
+
+
 def change_queries():
     r = random.Random(f"{SEED}/changes")
-    while time.sleep(r.uniform(5, 20)) or time.time() < end:
+    while time.sleep(r.uniform(*(1, 6) if STACKED else (5, 20))) or time.time() < end:
         name = r.choice([*first, *[f"new{len(record.versions)}"] * 3])
         if isinstance(old := first.get(name), Written):
             record.apply({name: Written(old.sql + f" HAVING COUNT(*) > -{r.randrange(1, 10**6)}", old.answer, old.option)})
+        elif isinstance(old, (Layer, Reading)):
+            record.apply({name: redrawn(r, old)})
+        elif STACKED and not old:
+            record.apply({name: Top(r, r.choice([each for each in first if each.startswith("layer")]))})
         else:
             record.apply({name: Query(r, [LEAVES] * (name != "waits"))})
 
@@ -121,7 +141,8 @@ def judge_answers():
 end, answers = time.time() + SECONDS, []
 in_background(lambda: time.time() < end and ask(), 1.5)
 probes = [spawn(record.probe, random.Random(f"{SEED}/{site}/{n}"), site, f"{site}-{n}", 5, 0) for site in names for n in range(2)]
-for thread in [spawn(outages, 0), spawn(long_outage) if LONG else spawn(outages, 1), spawn(change_queries)]:
+faults = [spawn(pairs)] if "pairs" in sys.argv else [spawn(outages, 0), spawn(long_outage) if LONG else spawn(outages, 1)]
+for thread in [*faults, spawn(change_queries)]:
     while thread.join(5) or thread.is_alive():
         record.restart_the_dead()
 time.sleep(20)
@@ -132,4 +153,6 @@ if not eventually(lambda: not names_a_site(), 100):
     record.wrong.append(f"{names_a_site()} still lack a site's rows")
 if "orders" not in sys.argv and any(b"left_out_sites" in event[1] for (name, _), events in record.seen.items() if name == "waits" for event in events):
     record.wrong.append("a query left a site out without having asked to")
+for name, versions in record.versions.items():
+    record.tally["replacements" + " of stacked queries" * isinstance(versions[0][0], (Layer, Reading))] += len(versions) - 1
 record.finish(probes)

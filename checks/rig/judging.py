@@ -197,5 +197,6 @@ def judge_window(w):
         outcome = "right windows" if False in found else "windows not judged" if None in found else "wrong windows"
         flags = {flag: event[flag] for flag in FLAGS if flag in event}
         outcomes.append((name, outcome, outcome == "wrong windows" and f"{w} {flags}: {found[0][:600]} in {possible[0][0].text(name)}"))
+        outcomes += [(name, "drawn readers' " + outcome + " with rows" * bool(event["rows"]), None)] * hasattr(versions[0][0], "input")
         outcomes += [(name, "windows with " + flag, None) for flag in flags if flags[flag]]
     return outcomes
