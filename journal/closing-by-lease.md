@@ -149,3 +149,19 @@ No drawn test of ingest had slow clocks or narrow uplinks, so `ProbeHabitsTest` 
 The nine that we read were alike: a probe that sends once a second and declares 0, by a clock that is 166 to 243 ms slow. Its lease began half a grace before its batch was due, and so ended 250 ms after. Its heads-up leaves 100 ms after the batch, by its own clock, and came just too late.
 
 Starting every such lease 150 ms later would have cost each death that much. The lease now lasts until 150 ms after the batch is due by the source's own clock, as its last batch showed it, up to half a grace. Nothing changes for a source that lags by under 100 ms.
+
+## Fresh seeds
+
+These ran on the ingest code of f44a9fd8, which has that fix. No sound probe was late in any.
+
+| Test | It draws | First seed | Seeds | Failed |
+| --- | --- | --- | --- | --- |
+| `ProbeHabitsTest`, the second draw | Every habit, slow clocks, narrow uplinks and one fault | 71000000 | 10,000 | 0 |
+| `ProbeHabitsTest`, the first | Every habit, and one fault | 63000000 | 3,000 | 0 |
+| `OrdinaryDayTest` | A probe's death beside a fault | 64000000 | 2,000 | 0 |
+| `RestartedSiteTest` | Scripts through restarts | 65000000 | 1,000 | 0 |
+| `SaturatedSiteTest` | Two kinds of overload | 66000000 | 600 | 0 |
+| `RandomFaultsTest`, the plain draw | Overlapping faults | 62000000 | 1,000 | 0 |
+| `RandomFaultsTest`, all seven | Also races, fences, churn, moves, shards and handovers | 67000000 | 1,400 | 1, [a damaged mention](bugs/damaged-mention-hides-a-late-batch.md) |
+
+A narrow uplink here is a delay of up to two thirds of a batch's span, with one batch in flight. It keeps to the node that last answered.

@@ -136,6 +136,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 ## A late row arrives in one window, and lowers no count
 
 - [arrival-sought-in-the-old-trio](arrival-sought-in-the-old-trio.md)
+- [damaged-mention-hides-a-late-batch](damaged-mention-hides-a-late-batch.md)
 - [full-join-keeps-late-row-from-latest](full-join-keeps-late-row-from-latest.md) ([script](../../checks/regressions/tables/full-join-keeps-late-row-from-latest.md))
 - [half-late-batch-lacks-arrived](half-late-batch-lacks-arrived.md) ([script](../../checks/regressions/saving/half-late-batch-lacks-arrived.md))
 - having-keeps-late-row-from-latest ([script](../../checks/regressions/tables/having-keeps-late-row-from-latest.md))

@@ -74,7 +74,13 @@ public final class ArrivalIndex {
     /** Follows the seals. */
     public void step() {
         if (run.before < ledger.sealedBefore() - MOST_LAG_WINDOWS || run.before < ledger.oldestKept()) beginAnew();
-        for (; run.before < ledger.sealedBefore() && noticesIn(run.before) != null; run.before++) changes++;
+        for (; run.before < ledger.sealedBefore() && isFiled(run.before); run.before++) changes++;
+    }
+
+    private boolean isFiled(long window) {
+        if (!(noticesIn(window) instanceof List<Entry> notices)) return false;
+        for (Entry notice : notices) if (!store.restoreMentions(notice)) return false;
+        return true;
     }
 
     /** Forgets the comparisons of expired pages. */

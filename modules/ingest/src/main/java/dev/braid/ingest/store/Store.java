@@ -274,6 +274,18 @@ public final class Store {
         return new Content(notice.header().toBytes(), shared);
     }
 
+    /** Damage can take a mention without a trace, and leave its notice. False while the notice is damaged too, or there is no room. */
+    public boolean restoreMentions(Entry notice) {
+        if (!mayHaveLostRecords()) return true;
+        if (!(content(notice) instanceof Content content)) return false;
+        for (Label mention : Notice.decode(content).mentions(notice.label())) {
+            if (holds(mention.firstWindow(), mention.key())) continue;
+            if (!log.hasRoomForAwaitedBatch(0)) return false;
+            add(mention, Content.EMPTY);
+        }
+        return true;
+    }
+
     /** Filing would wait for memory twice for each batch of a block. Here those waits overlap. */
     public void prefetch(List<Label> batches) {
         long window = batches.getLast().firstWindow();
