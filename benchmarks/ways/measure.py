@@ -176,6 +176,8 @@ def sql():
             status, reply = c.call(c.nodes[0], "/v1/select", question, 60)
             need(status == 200 and reply["rows"], f"{name}: {status} {reply}")
         report(f"sql, {name}", cpu_since(before) / 8 * 1e3, "ms a question")
+    keys = {(each["window_time"], each["client"], each["app"]) for each in reply["rows"]}
+    if len(keys) != 50000: bug(f"the answer has {len(keys)} keys")
 
 
 def files(times_in_json):

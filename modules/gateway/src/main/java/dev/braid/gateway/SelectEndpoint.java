@@ -110,6 +110,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                     Unanswered.Cause.TOO_COSTLY,
                     answer.rowCount() + " such rows are too many for one answer; ask for a shorter time, or sum it up");
         var values = new WireReader(answer.values());
+        var times = new LastTime();
         return Json.object(out -> {
             Json.texts(out, "columns", names);
             Json.texts(
@@ -135,7 +136,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                 for (int column = 0; column < names.size(); column++) {
                     out.writeFieldName(names.get(column));
                     if (Answer.readValue(values) instanceof String text)
-                        write(out, answer.columns().get(column).type(), text);
+                        write(out, answer.columns().get(column).type(), text, times);
                     else out.writeNull();
                 }
                 out.writeEndObject();
@@ -155,13 +156,25 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
     }
 
     /** Each value as a window's event has it. */
-    private static void write(JsonGenerator out, ValueType type, String text) throws IOException {
+    private static void write(JsonGenerator out, ValueType type, String text, LastTime times) throws IOException {
         switch (type) {
             case BOOL -> out.writeBoolean(text.equals("t"));
             case INT2, INT4, INT8, NUMERIC -> out.writeNumber(text);
             case FLOAT8 -> out.writeNumber(Double.parseDouble(text));
-            case TIMESTAMP, TIMESTAMPTZ -> out.writeNumber(Math.floorDiv(Long.parseLong(Texts.read(type, text)), 1000));
+            case TIMESTAMP, TIMESTAMPTZ -> out.writeNumber(times.millisOf(type, text));
             case TEXT, TEXTS, DATE, INTERVAL, INET, CIDR -> out.writeString(text);
+        }
+    }
+
+    /** A window's rows share their time, so it is parsed once. */
+    private static final class LastTime {
+        private String text = "";
+        private long millis;
+
+        long millisOf(ValueType type, String next) {
+            if (!next.equals(text)) millis = Math.floorDiv(Long.parseLong(Texts.read(type, next)), 1000);
+            text = next;
+            return millis;
         }
     }
 }

@@ -26,6 +26,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,10 +115,18 @@ record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job)
 
     private static Answer read(ResultSet rows, List<Answer.Column> columns) throws SQLException {
         var values = new WireWriter();
+        // Times and keys come in runs, and their texts are costly.
+        var above = new Object[columns.size()];
+        var texts = new String[columns.size()];
         int count = 0;
         for (; rows.next(); count++) {
-            for (int i = 0; i < columns.size(); i++)
-                Answer.writeValue(values, textOf(rows, i + 1, columns.get(i).type()));
+            for (int i = 0; i < columns.size(); i++) {
+                Object value = rows.getObject(i + 1);
+                if (!Objects.equals(value, above[i]))
+                    texts[i] = textOf(value, rows, i + 1, columns.get(i).type());
+                above[i] = value;
+                Answer.writeValue(values, texts[i]);
+            }
             if (values.size() > Answer.MOST_BYTES)
                 throw new Unanswered(
                         Cause.TOO_COSTLY,
@@ -127,8 +136,9 @@ record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job)
         return new Answer(columns, count, values.toBytes());
     }
 
-    private static @Nullable String textOf(ResultSet rows, int column, ValueType type) throws SQLException {
-        String plain = switch (rows.getObject(column)) {
+    private static @Nullable String textOf(@Nullable Object value, ResultSet rows, int column, ValueType type)
+            throws SQLException {
+        String plain = switch (value) {
             case null -> null;
             case BigDecimal number -> number.toPlainString();
             case OffsetDateTime time ->
