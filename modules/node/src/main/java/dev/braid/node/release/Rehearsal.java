@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,9 +58,13 @@ final class Rehearsal {
         new SecureRandom().nextBytes(secret);
         Files.writeString(directory.resolve("key"), Base64.getEncoder().encodeToString(secret));
         Files.writeString(directory.resolve("q.sql"), SQL);
+        // The system may offer a port twice.
+        var addresses = new LinkedHashSet<String>();
+        while (addresses.size() < 6) addresses.add(freeAddress());
         var nodes = new ArrayList<String>();
         for (int i = 1; i <= 3; i++)
-            nodes.add("{name: n" + i + ", peer: '" + freeAddress() + "', http: '" + freeAddress() + "'}");
+            nodes.add("{name: n" + i + ", peer: '" + addresses.removeFirst() + "', http: '" + addresses.removeFirst()
+                    + "'}");
         cluster = ClusterFile.read(Files.writeString(
                 directory.resolve("cluster.yaml"),
                 "{secret_file: key, sql: [q.sql], sites: [{name: a, region: r, streams: [s], consoles: true, nodes: "
