@@ -90,10 +90,34 @@ The rehearsal costs about 1.5 CPU-seconds, 100 MiB and 15 s, so only a switch ge
 
 The run with the cut failed the lab's check all the same. Over two minutes after the switch the lab stalled for a second as a probe died, so another site waited for `outage_grace`, and `leave_out_after` left it out. The scenario allows that only for the site that is cut.
 
-`LiveUpgradeTest` runs whole nodes in the simulator, with kills, pauses and a cut at drawn steps; 40 seeds passed. `checks/upgrades/planted` has four bugs, and it finds each.
+`LiveUpgradeTest` runs whole nodes in the simulator, with kills, pauses and a cut at drawn steps; 40 seeds passed. `checks/upgrades/planted` has six bugs, and it found each when that was written.
 `as-a-service.py` runs the unit's command with no privileges, though not under systemd itself. An independent tester (a model) killed nodes, standbys, the placer and the command at their logged steps, on 9 to 12 nodes, and found nothing lost or wrong.
 
-**180 processes were not measured:** that run takes longer than the quiet machine allows. With 5.6 nodes on each core, 0.84 CPU-seconds a node come to nearly 5 s before any backlog, so I expect more than five late windows there.
+## A site that is lost at the commit
+
+[The outside check](audit-0.7.md#upgrades) found that `leave_out_after` then did nothing, and guessed that the catalog's members were merging. They weren't: a successor inherits its votes. There were two other causes.
+
+- **Every node was in doubt.** Results stand still, and then all nodes start, so none could say whether consoles have had the next window. Mates usually vouch for a node that restarts, but they had started too.
+  Now a predecessor passes on how far each partition had come, and its successor vouches for itself (`Predecessors`).
+- **The conversion's handover waited for the site's consoles,** and a query has one handover at a time. For a query that leaves sites out it now waits for no site. Its end lies ahead, so silent consoles starve there. This one was found by reading, since the simulator converts nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Put the switch off while results stand still | After the commit each node acts alone, so some would go and some stay. |
+| Trust a successor's own report | Wrong: its replicas have lost their state, and may be behind what consoles have had. |
+| Hand over the witnesses' pledges | They are up to five windows ahead, and would never come down. |
+| **Hand over what was given** | Chosen. It is what the predecessor would have reported. |
+
+In the simulator, results are live 8.8 s after the cut with `leave_out_after = '4 s'`, where they stood still until the site's return. In 24 seeds with a cut in the 6 s after the commit, consoles agreed.
+On 12 real nodes with consoles at the cut site (`live-upgrade.py 9 4 switch edge changes`), results flowed and 3,297 windows were right.
+Results must still wait if the lost site may have shown a window that no other console had before the switch, since what could give it again is gone. That is known from reading only.
+
+Those seeds also showed a window that stayed stuck with no upgrade at all, when a console site was cut off. Its stand-in had been chosen at the lost site.
+
+## Queries that keep changing
+
+Each change started every standby again, with its rehearsal, so one change every 25 s kept the switch from coming. Now the node withdraws the verdict, and the same standby checks again, with the other plans in its cache.
+That alone still fails if changes come faster than a check and a report. So once all standbys are warm, the placer refuses changes of queries until the last check is over. Freezing them from the start would have been simpler, but takes over a minute on 180 nodes.
 
 ## On 180 processes
 
@@ -102,9 +126,52 @@ One machine can't answer it: 180 nodes take 97 GB, a standby beside each doubles
 
 **A second question, for the same machines.** In `come-and-go.yaml`, are results live 5 s after a site's loss, and 8 s after three? On 32 cores the lab itself fell behind, so that run's timing said nothing.
 
+**The machines.** `checks/upgrades/on-machines.py` ran `lanternet.yaml` on 30 virtual machines of eight cores with six nodes each, and three of two cores for the site that was to be cut off. Ten more played 4,000 probes, with 400,000 rows a second, and 200 consoles.
+Regions were 90 to 300 ms apart there and back, with no delay inside one, and no caps. Traffic went through tunnels that use the same cores, and such machines differ in speed by up to a factor of two. The lab was at most 156 ms behind.
+Each row is one run. A window is late if any query's is, at any console. Calm windows took up to 0.9 s, for a probe's death.
+
+| Faults | Upgrade | Took, s | Late windows | Worst, ms |
+| --- | --- | --- | --- | --- |
+| None | A canary | 23 | 0 | 869 |
+| | Node by node | 108 | 0 | 1,230 |
+| | Back again | 109 | 0 | 1,215 |
+| | All at once | 75 | 1 | 2,488 |
+| 30 kills of nodes as they logged a step, four of the placer, and 14 of the command | A canary | 36 | 0 | 898 |
+| | Node by node | 265 | 0 | 1,085 |
+| | Back again | 279 | 0 | 1,222 |
+| | All at once; the placer died at the commit, and four nodes in the handover | 130 | 2 | 3,545 |
+| A site cut off throughout, with `leave_out_after = '5 s'` | A canary | 25 | 0 | 889 |
+| | Node by node | 121 | 0 | 1,671 |
+| | Back again | 125 | 0 | 1,462 |
+| | All at once | 108 | 2 | 3,336 |
+| That site cut off at the commit | All at once | 99 | 11 | 12,085 |
+
+The first run was made before the two changes above. The same cut with no upgrade cost 7 late windows, the worst after 8.6 s. The site had no consoles, and followed by itself when the cut was mended.
+
+No batch lacked a receipt, no row of a probe that kept sending was late, and no console had a gap, a repeat or a window that differed from another's. About 580,000 batches of each run were exported, and were right.
+1,965 answers were compared with DuckDB's, and all were equal: those around each switch and its change of plans, and a minute of five of the six passes node by node.
+
+`lab check` fails the run with the site cut off throughout. Its consoles read on after the input had ended, and sites whose probes had all stopped were then left out. No window of the input left out another site.
+
+- **I had expected more than five late windows,** from 0.84 CPU-seconds a node on shared cores. In the switch's busiest second the median machine was 52% busy, and the busiest 88%; before, they were 7% busy on average. Fewer cores were not tried.
+- **The eight late windows on 15 nodes did not come back,** here or in the simulator, where that switch makes none late. Nothing was changed for them, so I take them for the busy machine's.
+- A killed node that was not yet ready goes back to its old release, and stops the command. Its next run starts every standby again, which is most of the 265 s.
+- Four of about 720 rehearsals failed for a port that was taken, three because the system had offered it twice. That is mended.
+
+**Sites that come and go,** with 50 queries, on six more small machines so that three sites could be cut off apart. The lab was at most 34 ms behind, and its check held.
+
+| Loss | Worst delay of `anomalies`, ms | Of any query | The scenario's limit |
+| --- | --- | --- | --- |
+| A site is cut off | 3,511 | 3,511 | 4,300 |
+| A site is killed | 2,409 | 2,409 | 4,300 |
+| Three sites in 5.6 s | 4,891 | **9,115** | 7,300 |
+
+The limits bind only `anomalies`. One window of `worst_prefixes` was begun three times, since each time the next site went before it was done. All 50 queries were on time again within 5 s of the last loss. 8,300 answers equalled DuckDB's.
+
+The five runs took 278 core-hours.
+
 ## What is left
 
 - The check reads what the conversion reads, and plans every query. It doesn't read the logs through.
 - If a conversion refuses at the switch though its check passed, that node starts on the old release again, and stays out until the cause is mended.
-- A switch waits while queries keep changing, since each change starts the check again.
 - A release that changes the encoding must itself read the stored snapshots, and run the stored plans for those 40 windows. `checks/upgrades/releases.py` shows the least that this takes.
