@@ -164,4 +164,6 @@ These ran on the ingest code of f44a9fd8, which has that fix. No sound probe was
 | `RandomFaultsTest`, the plain draw | Overlapping faults | 62000000 | 1,000 | 0 |
 | `RandomFaultsTest`, all seven | Also races, fences, churn, moves, shards and handovers | 67000000 | 1,400 | 1, [a damaged mention](bugs/damaged-mention-hides-a-late-batch.md) |
 
+With that fixed, at 77d14702, all seven draws passed 2,100 more seeds, 300 each from 68000000.
+
 A narrow uplink here is a delay of up to two thirds of a batch's span, with one batch in flight. It keeps to the node that last answered.

@@ -23,6 +23,6 @@ A third recovery, at the placer of the side to keep, lists both and leaps past b
 A session can outlast the cut, so a node ends all of its sessions when its list changes. Two commands that do hear each other would now split the cluster for nothing, so the one at the later name is refused.
 
 **Test.** `RecoveredTwiceTest` runs whole nodes, chooses each side in turn, and checks every window. `MembersTest.neitherLosesWhatItAgreedBeforeTheyMet` was expected to fail. It asked for a merge, and now asks that each side keeps its change.
-`twoRecoveriesAtOnceEndInOneCatalog` now expects one refusal. Nothing was run on real processes.
+`twoRecoveriesAtOnceEndInOneCatalog` now expects one refusal. An independent tester (a model) followed the runbook on real processes, in `checks/campaigns/recovered-twice.py`.
 
 **Cost.** A byte in each session's first packet, and new sessions after a recovery.
