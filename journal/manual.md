@@ -91,3 +91,11 @@ Reaching 34,000 would have meant dropping limits that still hold, or denser sent
 [`released-manual.py`](../checks/campaigns/released-manual.py) checks that 0.6's manual still works. At f3cc15f8, all of its 415 options and 56 calls existed, or were named in the changelog's steps.
 61 commands, scripts and questions from its pages succeeded on a cluster of each release, and the answers kept their 251 fields and the 27 documented metrics.
 Its one complaint was its own mistake: it had asked 0.6 for a page that is new, and missed the error's field in 0.7. It compares exit statuses and names, and not values.
+
+Before 0.7 was released, an independent tester (a model) read only the manual and followed it on real processes, all on one machine. It went through
+getting started, a full-stop upgrade from 0.6, and `braid upgrade` to a copy with a raised version, with the dry run, a canary and the way back. It then
+replaced a dead node, went on without a frozen site, gave up a trio's data, retired a site, and restored a backup. Every procedure reached its end, and
+results from 0.6 could still be read after the upgrades. Three outputs misled it, and the manual now explains them: the dry run's last count was
+"0 of 3 nodes" though it passed, `status` listed a lost trio after its symptoms, and `status` still exited with 1 once a site was retired. The manual also
+lacked the command that restarts the killed node in getting started, and the warning that the upgrade from 0.6 has no way back. It did not try systemd,
+the console in a browser, an upgrade under load, or a switch between releases with different numbers.
