@@ -69,6 +69,33 @@ class WindowNotesTest {
         }
     }
 
+    @Test
+    void aSiteThatWindowsLeftOutIsNamedThoughTheCatalogDoesNotSaySo() throws Exception {
+        try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, MONTH))) {
+            List<String> none = List.of(), one = List.of("fra"), both = List.of("ams", "fra");
+            List<List<String>> sites = List.of(none, one, one, both, none, one, none);
+            cluster.notes = window -> window.window() >= START + sites.size()
+                    ? window
+                    : new ResultWindow(
+                            window.window(), 0, sites.get((int) (window.window() - START)), window.rowsJson());
+            cluster.next = START + 9;
+            cluster.start("a");
+            for (int round = 0; round < 2; round++) {
+                assertThat(remarks(cluster, "SELECT sum(n) FROM pings").leftOutSites())
+                        .isEqualTo(both);
+                for (int second = 0; second < sites.size(); second++)
+                    assertThat(remarks(
+                                            cluster,
+                                            "SELECT n FROM pings WHERE window_time = to_timestamp(" + (START + second)
+                                                    + ")")
+                                    .leftOutSites())
+                            .isEqualTo(sites.get(second));
+                cluster.next = START + 1000;
+                await(() -> Files.exists(directory.resolve("a/results/pings/window_date=2027-01-01")));
+            }
+        }
+    }
+
     private static void assertNotesAreTold(TestCluster cluster) {
         List<String> none = List.of(), pings = List.of("pings");
         assertThat(remarks(cluster, "SELECT sum(n) FROM pings WHERE" + UNTIL.formatted(3)))

@@ -89,7 +89,7 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         if (!read.stream()
                 .allMatch(past -> past.isLive() || answer.remarks().stale().containsKey(past.name())))
             requireUnchanged(read, wish);
-        return answer.leavingOut(sitesIn(afterwards, outline));
+        return answer.leavingOut(sitesIn(afterwards, outline, answer));
     }
 
     /** A query's past goes with it, and is no longer its tenants' once their column has changed. */
@@ -106,8 +106,8 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         return queries.stream().map(past -> past.newest().id()).sorted().toList();
     }
 
-    private static List<String> sitesIn(List<Job.LeftOut> leftOut, QuestionInputs outline) {
-        var names = new TreeSet<String>();
+    private static List<String> sitesIn(List<Job.LeftOut> leftOut, QuestionInputs outline, Answer answer) {
+        var names = new TreeSet<>(answer.remarks().leftOutSites());
         for (Job.LeftOut query : leftOut)
             for (LeftOutSpan span : query.spans())
                 if (outline.find(query.query()) instanceof QuestionInputs.Read read

@@ -93,9 +93,10 @@ final class Scans {
         for (Scan scan : of(Job.Kind.RESULTS, isPacked.getOrDefault(true, List.of()), span)) scans.add(scan.sql());
         List<String> spooled = isPacked.getOrDefault(false, List.of());
         if (!spooled.isEmpty()) scans.add("""
-                SELECT to_timestamp("window") AS window_time, partial AS window_partial, more_rows AS window_more_rows
+                SELECT to_timestamp("window") AS window_time, partial AS window_partial, more_rows AS window_more_rows,
+                    left_out_sites AS window_left_out_sites
                 FROM read_json(%s, format = 'newline_delimited', hive_partitioning = false, maximum_object_size = %s,
-                    columns = {'window': 'BIGINT', 'partial': 'BOOLEAN', 'more_rows': 'BIGINT'})
+                    columns = {'window': 'BIGINT', 'partial': 'BOOLEAN', 'more_rows': 'BIGINT', 'left_out_sites': 'VARCHAR'})
                 WHERE "window" >= %s AND "window" < %s""".formatted(list(spooled), MOST_LINE_BYTES, span.from(), span.to()));
         return scans;
     }

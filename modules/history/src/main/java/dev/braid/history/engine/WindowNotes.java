@@ -14,15 +14,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Finds whether a question could read a window that was cut or partial, by its conditions on the time alone. */
+/** Finds whether a question could read a window that was cut or partial, or left sites out, by its conditions on the time alone. */
 record WindowNotes(Database database, List<Job.Relation> relations, Map<String, Notes> notes) {
     private static final String CUT = Dialect.MORE_ROWS + " > 0";
 
+    /** The windows that say that they left these sites out. They can reach a node before the catalog does. */
+    record LeftOut(List<String> sites, PartialWindows windows) {}
+
     /** Of all the windows in some files. */
-    record Notes(boolean hasCuts, PartialWindows partial) {
+    record Notes(boolean hasCuts, PartialWindows partial, List<LeftOut> leftOut) {
         Notes and(Notes more) {
-            return new Notes(hasCuts || more.hasCuts, partial.and(more.partial));
+            return new Notes(
+                    hasCuts || more.hasCuts,
+                    partial.and(more.partial),
+                    Stream.concat(leftOut.stream(), more.leftOut.stream()).toList());
         }
     }
 
@@ -41,7 +48,7 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
         }
 
         private Notes ofAll(Database database, List<String> files) throws SQLException, IOException {
-            if (files.isEmpty()) return new Notes(false, new PartialWindows(""));
+            if (files.isEmpty()) return new Notes(false, new PartialWindows(""), List.of());
             String names = files.stream()
                     .map(file -> Path.of(file).getFileName())
                     .toList()
@@ -49,16 +56,36 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
             if (known.get(names) instanceof Notes notes) return notes;
             var notes = new Notes(
                     database.value(cutIn(Scans.ofNotes(files, Span.ALWAYS)) + " LIMIT 1") != null,
-                    PartialWindows.in(database, files, Span.ALWAYS));
+                    PartialWindows.in(database, files, Span.ALWAYS),
+                    leftOutIn(database, files));
             JobFiles.running().requireSound();
             if (chars > MOST_CHARS) {
                 known.clear();
                 chars = 0;
             }
-            chars += names.length() + notes.partial.runs().length();
+            chars += names.length() + notes.toString().length();
             known.put(names, notes);
             return notes;
         }
+    }
+
+    private static List<LeftOut> leftOutIn(Database database, List<String> files) throws SQLException, IOException {
+        // The files of earlier releases may lack the column.
+        String rows = Scans.union(Scans.ofNotes(files, Span.ALWAYS))
+                + " UNION ALL BY NAME SELECT NULL::VARCHAR AS window_left_out_sites";
+        String marked = "SELECT DISTINCT window_left_out_sites AS sites, epoch(window_time)::BIGINT AS w FROM (" + rows
+                + ") WHERE window_left_out_sites <> ''";
+        if (database.value("SELECT 1 FROM (" + rows + ") WHERE window_left_out_sites <> '' LIMIT 1") == null)
+            return List.of();
+        return database.values("""
+                SELECT string_agg(first || '-' || after, ',') || ' ' || sites FROM (
+                    SELECT sites, min(w) AS first, max(w) + 1 AS after
+                    FROM (SELECT *, w - row_number() OVER (PARTITION BY sites ORDER BY w) AS run FROM (%s))
+                    GROUP BY sites, run)
+                GROUP BY sites""".formatted(marked)).stream()
+                .map(line -> line.split(" ", 2))
+                .map(halves -> new LeftOut(List.of(halves[1].split(",", -1)), new PartialWindows(halves[0])))
+                .toList();
     }
 
     /** Call it while the files are within reach. */
@@ -71,11 +98,13 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
     }
 
     Answer.Remarks of(Translated question, Map<String, Long> stale) throws SQLException, IOException {
-        Set<String> cut = new TreeSet<>(), partial = new TreeSet<>();
+        Set<String> cut = new TreeSet<>(), partial = new TreeSet<>(), sites = new TreeSet<>();
         for (Reading reading : Reading.allIn(question.syntax()))
             for (Job.Relation relation : relations) {
                 if (relation.kind() != Job.Kind.RESULTS || !relation.name().equalsIgnoreCase(reading.name())) continue;
                 Notes its = Objects.requireNonNull(notes.get(relation.name()));
+                for (LeftOut some : its.leftOut)
+                    if (reaches(reading, some.windows.times(relation.span()))) sites.addAll(some.sites);
                 if (its.hasCuts && reaches(reading, cutWindowsOf(relation))) cut.add(relation.name());
                 if (readsPartialSpan(reading, relation) || reaches(reading, its.partial.times(relation.span())))
                     partial.add(relation.name());
@@ -87,7 +116,7 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
                             + " were cut, so a sum or a count would lack their further rows. Rule them out by window_time, or"
                             + " allow for them by naming " + Dialect.MORE_ROWS + ", as in: WHERE " + Dialect.MORE_ROWS
                             + " = 0");
-        return new Answer.Remarks(List.of(), List.copyOf(cut), List.copyOf(partial), stale);
+        return new Answer.Remarks(List.copyOf(sites), List.copyOf(cut), List.copyOf(partial), stale);
     }
 
     /** The files of earlier releases don't list the partial windows that had no rows, but the catalog may know. */
