@@ -118,11 +118,11 @@ def change_queries():
 def ask():
     """A dashboard's question, whose answer is judged by the windows that consoles got."""
     since, asked = max(this_window() - 20, record.versions["totals"][0][1]), this_window()
-    status, reply = c.call(random.choice([node for site in names[:3] for node in c.at[site][:1]]), "/v1/select",
+    status, reply = c.call(node := random.choice([c.at[site][0] for site in names[:3]]), "/v1/select",
                            f"SELECT epoch_ms(window_time) / 1000 AS w, site, n, total FROM totals WHERE window_time >= to_timestamp({since})")
     record.tally[f"questions with {status}" + " and ends_at" * (status == 200 and "ends_at" in reply)] += 1
     if status == 200:
-        answers.append((since, asked, reply))
+        answers.append((since, asked, {**reply, "node": node}))
 
 
 def judge_answers():
@@ -139,7 +139,7 @@ def judge_answers():
 
 
 end, answers = time.time() + SECONDS, []
-in_background(lambda: time.time() < end and ask(), 1.5)
+in_background(lambda: time.time() < end and spawn(ask), 1.5 - ("pairs" in sys.argv))
 probes = [spawn(record.probe, random.Random(f"{SEED}/{site}/{n}"), site, f"{site}-{n}", 5, 0) for site in names for n in range(2)]
 faults = [spawn(pairs)] if "pairs" in sys.argv else [spawn(outages, 0), spawn(long_outage) if LONG else spawn(outages, 1)]
 for thread in [*faults, spawn(change_queries)]:

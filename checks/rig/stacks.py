@@ -43,6 +43,8 @@ class Reading:
 
     def judge(self, record, event, sites):
         w, began = event["window"], record.versions[self.input][0][1]
+        if event.get("partial"):  # A new query has no past.
+            began = max(began, record.versions[event["query"]][0][1])
         texts = [record.copies.get(second, {}).get(self.input) for second in self.reach(w) if second >= began]
         if None in texts:
             return None
