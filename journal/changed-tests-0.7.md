@@ -120,7 +120,7 @@ The README lacked both, and now has them.
 **[A second loss](routine-outages.md#a-second-loss)** lets a query go on without a node that has been out of touch since before the window's epoch was decided. From reading `Cutovers.isFencedOff` and `Timeline.hidesFrom`, the argument holds.
 Such a node has an older token, and the fence stops that at the epoch's first window. Its last touch is dated by the latest time that it may be, which errs towards doubt.
 It assumes that a node which learns of the epoch and subscribes is also heard by the placer or its trios, however briefly it is back. The minute's rule assumes that too, but a site that flaps now relies on it within seconds.
-No model, planted bug or test aims at a console site that is back for under a second before a second site is lost. Only drawn storms could meet that.
+That assumption was false, and [has been mended](after-a-loss.md). `left-out-sites.py pairs` now aims at it, but no model or planted bug does.
 
 The added lines were searched for anything that isn't about the project. One benchmark's page compiled into a temporary directory by its path, and two entries cited "a trial user" without saying that it was a model. Those have been changed.
 All changes to existing tests, rigs, scenarios and checks were read. New tests were mostly judged by their assertions. The planted bugs that are new, the benchmarks and nearly all of the product's code were not read.
@@ -142,11 +142,11 @@ A second reader (a model) read the changes from 504fb71c to 730cc892. It too bui
 | --- | --- |
 | `rig/mixed.py` reads `left_out_sites` in place of two fields that are gone. | Now yes, though of several named sites only one must have kept its rows. At first a partial table that had lost all of a returned site's rows passed, and a region that was out had only an upper bound. |
 | `changes.py`, `ledger.py`, `panes.py` and `left-out-sites.py` skip a table over sums while a site is named. | By [the changed promise](sums-in-outages.md). But all except `panes.py` skip the other sites' rows too, `ledger.py` its comparison of consoles, and `changes.py` a partial window's missing sources. The new `kept_sums` and the simulator judge such windows' rows. |
-| `kept_sums` excuses a named site once a partial window has named it, in runs with an outage that outlasts the retention. | Stricter for the other sites, whose rows it skipped in partial windows. The excuse now also covers that site's later outages. `mature` allows no gap at the end. |
+| `kept_sums` excuses a named site once a partial window has named it, in runs with an outage that outlasts the retention. | Stricter for the other sites, whose rows it skipped in partial windows. The excuse also covered that site's later outages, and has since been deleted. |
 | `used-upgrade.py` accepts a left-out site's earlier rows. | By that promise. They must be exactly its rows up to some window. It now excuses any partial window that names a site. |
 | `cuts.py` takes a partial window for recovered, and two regression scripts ask the query's page whether a site counts. | Yes. The event no longer tells a site that is out from one whose rows are lacking. |
 | Tests of suspensions that were refused without force were deleted or rewritten, in `TableTest`, `TableCustodyTest`, `SiteRepairTest` and `NewSiteInSuspendedRegionTest`. | By that promise. They now want exact numbers of keys. `aResumeEndsTheForce…` moved to `SiteRemovalTest`, where it looks only at the catalog. |
-| `LateResumeTest`, `LostShareTest`, `SinkTest` and `cut-off-region-loses-rows` read other fields. | Yes. No test yet fills another region's log during an unforced outage. |
+| `LateResumeTest`, `LostShareTest`, `SinkTest` and `cut-off-region-loses-rows` read other fields. | Yes. `OwedRowsTest` has since come to fill another region's log during an unforced outage. |
 | `TableCustodyTest.aTableThatIsPausedAndCanBeSplit…` wants both replicas to have failed, and then to have moved. | Yes. It no longer sees the query marked as paused, but it now checks the move that it is named for. |
 | `OverloadTest`, the other tests of the simulator, and those that moved to `api` have new names of classes. | Yes. No limit or seed changed. |
 | `DeadlinesTest` has two tests fewer that are expected to fail, and the table meets all 27 choices. So has `ClosingAcrossRestartsTest` one. | Stricter |
@@ -168,7 +168,7 @@ A second reader (a model) read the changes from 504fb71c to 730cc892. It too bui
 | Snapshots with no witness | [The journal's](high-water-marks.md#what-is-left) do. The row also counted other nodes that have only restarted, and **that doesn't hold**: a console node has the later windows on its disk, and nobody asks it. The table trio, and a cluster of three, have no witness among the nodes. |
 | A site returns to a table over sums after the logs have let its absence go | **There are none.** It is a trade-off, and in one case a loss that 0.6 didn't have. If the table is older than its input, and the site is not a whole region of a table by `region`, 0.6 waited unless it was forced. Now the query goes on, and one trio that runs short of room ends the hold at all. |
 
-The guarantees now claim less, and the README's known issues have both losses.
+The guarantees now claim less. The second loss has since been [mended](sums-in-outages.md#when-logs-run-short), and the README's known issues have what is left of the first.
 
 Three parts of the product were read too.
 
@@ -179,22 +179,59 @@ Three parts of the product were read too.
 
 ## The outside check's own changes
 
-A second reader (a model) read these, and ran nothing. The first of the two that were eased is strict again: its gap was [a real loss](sums-in-outages.md#when-logs-run-short).
+A second reader (a model) read these, and ran nothing. Two were eased, and both are strict again. The first one's gap was [a real loss](sums-in-outages.md#when-logs-run-short).
 
 | Change | Verdict |
 | --- | --- |
 | The rig's probes send no rows from before `open_from` | As strict. A site promises to wait only from then. |
-| With `expired`, only one site has consoles | The old check was wrong, since expired windows rightly get 410. But no such run compares consoles now. |
-| `written.py` excuses a site once a `partial` window has named it | **Eased.** It accepts any value for that site while it is out again, and checks neither the table's age nor the outage's length. Seed 24's outage was about 165 s, where the manual allows a gap after 180, so its gap may be a fault. |
-| `misread-answers.py` accepts 422 while engines are killed | **Eased,** narrowly. A killed engine is blamed on the question, where 503 would be right. No wrong answer is hidden. Such a question now gets 503, and the check is strict again. |
+| With `expired`, only one site has consoles | The old check was wrong, since expired windows rightly get 410. Such runs then compared no consoles. They do again, and excuse only a cut-off node's expired windows. |
+| `written.py` excuses a site once a `partial` window has named it | Eased at first. It accepted any value for that site while it was out again, and checked neither the table's age nor the outage's length. Seed 24's gap was a fault. The excuse is gone. |
+| `misread-answers.py` accepts 422 while engines are killed | Eased at first, narrowly. A killed engine was blamed on the question, which hid no wrong answer. Such a question now gets 503, and the check is strict again. |
 | `half-at-peak.yaml` got another seed, 300 s for 330, and other times for its exports, after its first run | So that run differs from the three after it. No test was weakened. |
 
 ## With the last losses
 
-Their author judged these, and nobody has read them again.
+Their author judged these. The next section has a second reader's verdicts.
 
 | Change | Why |
 | --- | --- |
 | `RankingTest` holds its limit of 50 ms against the median of 60 windows, where it took 10. Its other limit applies to both. | With ten, the gap was 50 to 52 ms in eight draws of the world, before and after the change that made it fail. Two of the eight failed before it too. With 60 it is 51 to 53 in all sixteen. |
 | `MembershipTest` expects a former member's disk to hold just the file `witnessed`, where it was empty | That node is now a witness. |
 | `MembersTest`'s two tests of double recoveries | [The bug's entry](bugs/two-recoveries-split-the-catalog.md) says why. |
+
+## The release's last reading
+
+A second reader (a model) read the changes from 98e54fe6 to 8285053a, and ran nothing. No check was eased to hide a fault.
+
+| What changed | As strict? |
+| --- | --- |
+| `RankingTest` | **Slightly less.** Its timing changed after it failed, and a gain that is missing only from the first ten windows now passes. It has no faults, and the limits are the same. Its margin is still 1 to 3 ms. |
+| `MembersTest` | **It asks for less,** by a changed promise: each side keeps its own change, where one catalog had to have both. That test was expected to fail. `RecoveredTwiceTest` covers the choice of a side. |
+| `LateResumeTest` forces the suspension before the disks fill. | Yes. Without force the input is now held, and `OwedRowsTest` wants every row back. |
+| `TableCustodyTest` | Stricter. The forced case has the old assertion, and the unforced one allows no lacking site. |
+| `BacklogTest` | Yes. The assertion is the same, and the order of events is now forced. |
+| `MembershipTest` | Yes. It allows one named file, and now wants the log itself to be there earlier. |
+| `OutageScenario` passes expired versions to `ResultCheck`. | Yes. Their windows are compared with the reference too. |
+| `ProbeHabitsTest` excuses probes that are at fault. | Yes. Only the new test has any, and the old seeds draw the same. |
+| `restore-reorders-old-query` expects the upgrade to be refused. | Yes, by a promise that the changelog lists. Only its control still restores this release's backup. |
+| `rig/stacks.py` lets a new reader's `partial` windows lack their past. | Yes, as the manual says. Their rows must still be exact. |
+| `live-upgrade.py`, `left-out-sites.py`, `written.py`, `misread-answers.py`, `come-and-go.yaml` and `DamagedSuccessorTest` | Stricter |
+| The lab's emulator has kernel threads, and a timed run's nodes have `nice` 15, not 5. | Yes. No limit, load or fault changed. It removes delay that the lab added, so figures from before and after don't compare. |
+| `CustomerTest` enters 12.5, and three planted bugs were moved. | Yes. The other changed tests only gained cases. |
+
+These had been judged only by their names. Each is held against what it asserted at 7e0386d6.
+
+| Test | Do its promises that still hold have a test? |
+| --- | --- |
+| `FpingTest`, `FpingLoops` | Yes. Most were about interval reports, which are refused. Quiet runs in turn and side by side keep the recorded cases, but are no longer drawn. No test tears a line of totals now. |
+| `FormerTableChoiceTest` | Yes, in `UpgradedTablesTest`. A reader that was refused now gets `partial` windows, and the case that was expected to fail passes. |
+| `FunctionWatchTest` | Exits do, in `FunctionProcessesTest`. **Two promises are outside CI:** that a query's hung call stops it after a minute (`function-halts-or-spins`), and that an initialiser's `Error` stops only its query (`failed-initialiser-ends-all-nodes`). No test was found that slow calls may take over a minute together. |
+| `CrashingFunctionTest` | Yes. Its notes of a node's deaths are gone, and `drawn-bad-functions` allows no node to end. |
+| `AmendedPlansTest` | For a stored `LAG`, and a table over an `ASOF JOIN`, in `ReleasedDataTest`. A table over a ranking is now stopped. **None was found** that a table of 0.5 over a `LAG` or a correlated subquery keeps its rows. |
+
+Parts of the product were read too, and no wrong answer or loss was found.
+
+- **Kept databases and answers.** Tenants get neither. `now()` is a constant in the key, and a piece's name has its version and checksum. A failed or damaged read drops the database, and the check for a dropped query follows a reused answer too.
+- **Runs of equal values, and numbers.** The shortcuts compare whole values, and `isPlain` takes what its regular expression did.
+- **Leaving a site out, sooner and at a switch.** A closed input subscribes again at its own next window. A successor's testimony has all that its predecessor would have reported.
+  [One case is unproved](after-a-loss.md): a left-out console site that was heard only by nodes which then fell silent too. The mend beside it came with no test of its own.
