@@ -102,7 +102,7 @@ public final class UpgradeCommand implements Tool {
                     say(count + " Handing over: " + names(page.path("handing_over")) + ".");
             }
             case "switching" -> say("The switch is committed.");
-            case "checked" -> say("No node objects, and nothing has changed.");
+            case "checked" -> say("No node objects: " + left + " have passed the check, and nothing has changed.");
             case "refused" -> say("Refused" + (upgraded == 0 ? ", and nothing has changed:" : ". " + count));
             case "failed" ->
                 say("Stopped. " + count + " Run this again to go on, or with the earlier version to go back.");

@@ -120,12 +120,13 @@ final class Diagnosis {
                             + state.catalog().members()
                             + " can vote. One that has restarted may be waiting for one that is down. If this lasts, start them all, or ask one of them");
         for (String site : state.suspendedSites())
-            add(
-                    "site-suspended",
-                    site + " is suspended",
-                    0,
-                    "Windows leave out its rows, which stay saved",
-                    "When it is back, run `braid site resume " + site + "`");
+            if (!state.isRemoved(site))
+                add(
+                        "site-suspended",
+                        site + " is suspended",
+                        0,
+                        "Windows leave out its rows, which stay saved",
+                        "When it is back, run `braid site resume " + site + "`");
         nodeWarnings();
         return problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS));
     }

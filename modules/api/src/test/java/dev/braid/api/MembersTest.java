@@ -220,6 +220,23 @@ class MembersTest {
     }
 
     @Test
+    void aRetiredSiteIsNoProblemUntilItIsResumed() {
+        Topology topology = Maps.topology(3, 3, 3);
+        rig = Rig.formed(1, topology);
+        Site retired = topology.sites().getLast();
+        String path = "sites/" + retired.name();
+        rig.ok("POST", path + "/suspend", "");
+        rig.run(20);
+        retired.nodes().forEach(node -> rig.world.machine(node.id().name()).kill());
+        rig.run(40);
+        assertThat(rig.get("status").findValuesAsText("code")).contains("site-suspended");
+        rig.ok("DELETE", path + "?force=true", "");
+        assertThat(rig.get("status").findValuesAsText("code")).isEmpty();
+        rig.ok("POST", path + "/resume", "");
+        assertThat(rig.get("status").findValuesAsText("code")).contains("site-unreachable");
+    }
+
+    @Test
     void aSiteThatIsRemovedIsNoLongerSuspended() {
         var sites = new ArrayList<>(Maps.topology(3, 3, 1).sites());
         sites.add(new Site("lon", "europe", null, List.of(), false, List.of(Maps.node("lon", 1)), List.of()));

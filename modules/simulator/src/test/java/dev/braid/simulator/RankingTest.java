@@ -49,7 +49,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         follow("single", each.get(1));
         follow("ranked", each.get(2));
         world.runFor(Duration.ofSeconds(10));
-        assertThat(medianMillis(each.get(0))).isLessThan(medianMillis(each.get(1)) + 20);
+        assertThat(medianMillis(each.get(0)))
+                .isLessThan(medianMillis(each.get(1)) + 20)
+                .isLessThan(medianMillis(each.get(2)) - 48);
         // The median of ten windows wavers by more than the next limit leaves.
         world.runFor(Duration.ofSeconds(50));
         assertThat(medianMillis(each.get(0)))

@@ -149,10 +149,14 @@ public record ClusterState(
 
     /** Whether an operator has said that tables need not keep input for a site's return. */
     public boolean hasGivenUp(String site) {
-        return forcedSites.contains(site)
-                || catalog.inputs().stream()
-                        .anyMatch(feed -> feed.removed()
-                                && topology().trio(feed.trio()).site().equals(site));
+        return forcedSites.contains(site) || isRemoved(site);
+    }
+
+    /** Whether an operator has said that a suspended site is gone for good. */
+    public boolean isRemoved(String site) {
+        return catalog.inputs().stream()
+                .anyMatch(feed ->
+                        feed.removed() && topology().trio(feed.trio()).site().equals(site));
     }
 
     /** Whether some operation waits only for the nodes' next reports. */
