@@ -235,3 +235,5 @@ Parts of the product were read too, and no wrong answer or loss was found.
 - **Runs of equal values, and numbers.** The shortcuts compare whole values, and `isPlain` takes what its regular expression did.
 - **Leaving a site out, sooner and at a switch.** A closed input subscribes again at its own next window. A successor's testimony has all that its predecessor would have reported.
   [One case is unproved](after-a-loss.md): a left-out console site that was heard only by nodes which then fell silent too. The mend beside it came with no test of its own.
+
+After that reading, `RankingTest` got a limit of 48 ms on its first ten windows, beside the 50 on all sixty. The original, of 50 on the first ten, still fails.
