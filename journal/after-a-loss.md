@@ -28,11 +28,11 @@ Each figure is from one run.
 | Repairs began in the same second, with several versions and further replays. | Those that no result needs wait 2 s, or 5 s while most queries are late. | Live after 4.5 s, not 5.0. For three, 10.5 s after the first loss, not 11.75. |
 | None of this code was in the training run. | That now loses a site. | Not measured alone, and nor was what it adds to a node's start. With all but the first row, the 21 nodes' five seconds took 9.8 CPU-seconds, not 12. |
 
-The first row was found last. In the simulator, work is quick and twins mostly answer, so it cost 0.25 s there and hid behind the second. Only on real nodes was `anomalies` 1.7 s behind every other query.
+The first row was found last. In the simulator, work is quick and twins mostly answer, so a first trial there lost only 0.25 s to it. Only on real nodes was `anomalies` 1.7 s behind every other query.
 
 ## At full size
 
-`scenarios/come-and-go.yaml` ran once in each setting. Seconds are from the loss to the slowest query's first held window, which is its delay and 0.7 s. No answer that was compared was wrong.
+`scenarios/come-and-go.yaml` ran once in each setting. Seconds are the worst window's delay, and the 0.7 s from the loss to that window's end. Each run's 8,250 or more answers equalled DuckDB's.
 
 | Setting | Cut | Power | Three: `anomalies` | Three: `worst_prefixes` |
 | --- | --- | --- | --- | --- |
@@ -41,7 +41,7 @@ The first row was found last. In the simulator, work is quick and twins mostly a
 | 32 cores, without the table's first row; `anomalies` alone for one loss | **6.3** | 4.0 | **8.1** | **9.9** |
 | 49 machines, with all | 4.2 | 3.1 | 5.6 | **9.8** |
 
-In both, every window outside those seconds was on time, through the further fault and the returns. On the 49 machines the logs show nine replicas replaced from the first loss to the last return, all on lost nodes.
+In both later runs, every window outside those seconds was on time, through the further fault and the returns. On the 49 machines the logs show nine replicas replaced from the first loss to the last return, all on lost nodes.
 The lab now checks that itself. The scenario's limits had looked only at `anomalies`, and now hold for the slowest query, so **it fails**.
 
 ### Why `worst_prefixes` misses
@@ -79,3 +79,14 @@ That leaves a site that was heard only by nodes which then fell silent too. The 
 `benchmarks/growth/ManyOutages.java` has 250 sites, two queries and no probes. A simulated second takes about four, so a day can't be run. Instead ten sites go together, every six seconds, while the last ten return.
 
 At first the placer's time doubled within 350 outages, from 103 to 200 ms a second. One epoch was folded in each round that had no change under way, so the timeline grew, and every node expanded it for each version. All finished epochs now fold at once.
+
+| Outages | Seconds | Epochs of both queries | Catalog, kB | The placer's node, ms of CPU a second |
+| --- | --- | --- | --- | --- |
+| 50 | 29 | 11 | 303 | 147 |
+| 250 | 147 | 4 | 344 | 174 |
+| 500 | 272 | 6 | 385 | 146 |
+| 750 | 399 | 4 | 425 | 140 |
+| 1,000 | 540 | 4 | 450 | 141 |
+
+That was one run on a busy machine, where the time ranged from 126 to 197 ms with no trend. It kept its 40 replicas, and consoles went on within 6.3 s of every cut. Answers were not compared with a reference.
+**The placer's time is flat, but the catalog is not:** it gains about 155 bytes for each outage until the retention time has passed, since exports and questions must name the absences. Past 10,000 entries the oldest are merged.

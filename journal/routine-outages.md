@@ -60,7 +60,7 @@ A simulated cluster of 10 sites and four queries, with no probes, had a site sus
 Each outage added one entry, and a node's catalog files grew from 115 kB after 100 outages to 202 kB after 1,000. Entries go with the retention time, and past 10,000 the oldest are merged.
 The whole simulation took 48 to 68 ms of CPU for each second, with the higher figures late in the run, when the machine was far busier. The placer's own time was not measured.
 
-A run of 250 sites and 50 queries had not got through its first outage after 14 minutes on an overloaded machine, and was stopped. So that size is not measured.
+A run of 250 sites and 50 queries had not got through its first outage after 14 minutes on an overloaded machine, and was stopped. [A later one](after-a-loss.md#a-thousand-outages) had two queries.
 
 160 drawn storms at 10 sites had overlapping cuts, one-way cuts, power losses, suspensions, deaths of the placer and replacements. Every window equalled the reference over the sites that it named. So did ten more at five to eight sites, where whole regions go.
 
