@@ -61,6 +61,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [sequences](sequences.md) | Sessions, `LAG` and `ASOF JOIN` with a bounded past; patterns and approximate percentiles |
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [frames](frames.md) | Coding groups by a forecast, dividing without decoding, and a merge that lost |
+| [ways-in-and-out](ways-in-and-out.md) | The CPU of each way against 0.6 and its floor, the peers again, and where the targets for a heavy window stand |
 | [one-scan](one-scan.md) | One scan of a window for all of a site's stages |
 | [paths](paths.md) | Texts cut into rows, and aggregates with OVER |
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
