@@ -73,7 +73,7 @@ So all but 150 MiB is heap. A marking sizes it at three times what is then in us
 | Tried | Result |
 | --- | --- |
 | Trimming `malloc`'s arenas | 2.5 to 5.5 MiB |
-| `-XX:MinHeapFreeRatio=50 -XX:InitiatingHeapOccupancyPercent=60`, with that trimming | 470 MiB in one run of `everyday`, against 509 to 541, with the same CPU and p99 |
-| The same two options, for a trio with 100,000 rows/s on a busy machine | 470 MiB in one run, against 628 and 731. It marked up to 10 times, against 5 and 7, and paused about 60 times against 35 to 40. The collector took under 1% of a core either way. |
+| `-XX:MinHeapFreeRatio=50 -XX:InitiatingHeapOccupancyPercent=60`, with that trimming | 470 MiB in one run of `everyday`, against 499 to 541, with the same CPU and p99 |
+| The same two options, for a trio with 100,000 rows/s on a busy machine | 470 and 475 MiB, against 628 and 731. It marked up to 11 times, against 7, and paused up to 68 times against 44. The collector took under 1% of a core either way. |
 
 We kept the default. The options still miss the target, and they cost markings, whose price grows with a query's state. We had no run with large state to show that it is small.
