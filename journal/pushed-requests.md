@@ -45,11 +45,29 @@ In those runs every open parcel had been saved, so the other branch rests on `Ka
 | Remote write | 231,000 | 3.05 µs |
 | OTLP | 150,000 | 5.30 µs |
 
-The target is 200,000. OTLP misses it by a quarter, and at that cost a whole core would give 189,000. I have not profiled it; it reads each request twice, and copies the attributes for each point. Avro has not been timed.
+The target is 200,000. I blamed OTLP's two readings of each request and its copies of attributes. A profile showed the collector instead: on one core the JVM picks the serial one, whose young generation stayed as small as the launcher starts the heap.
+It paused 1,482 times in 12 s, for 5.8 s in all, and the agent grew to 4 GB. These are OTLP's µs of CPU for a row, once each on a busy machine:
+
+| | Serial | Serial, with 64 MiB for the young | Parallel | **G1** |
+| --- | --- | --- | --- | --- |
+| As it was | 9.4 | 7.1 | | 5.9 |
+| With the two changes below | | 4.9 | 5.8 | **4.2** |
+
+G1 is what the agent had on any larger machine, so the launcher now always names it. It peaked at 1.2 GB, and the serial one with 64 MiB at 0.5.
+The client made a new encoder to check each text, which was an eighth of the samples; it now does so only for texts with surrogates. And a request under 2 MB can't have a million fields, so it is read once.
+
+| Rows a second, and µs for each | 8 senders | 24 senders |
+| --- | --- | --- |
+| OTLP before, alternating with the next | 79,000 (10.6), 85,000 (9.6) | |
+| OTLP | 157,000 (4.0), 147,000 (4.3), 174,000 (4.4) | 208,000 (3.6), 200,000 (3.9) |
+| Remote write | 173,000 (3.2) | 242,000 (3.0) |
+
+Other work shared the agent's core in all of these. Eight senders, as the script has, each wait for their answer, and leave the agent idle for part of the time.
+[avro.py](../benchmarks/collectors/avro.py) offered 220,000 records a second through a real Kafka. In two runs a live query counted 223,000 and 218,000, at 2.1 and 2.3 µs each.
 
 ## Not done
 
-OTLP's JSON, histograms, and remote write 2.0 are refused. Nobody else has read this against the specifications, and no real schema registry has been tried.
+OTLP's JSON, histograms, and remote write 2.0 are refused. No real schema registry has been tried. [A second reader](collectors-read-against-their-sources.md) has compared the code with the specifications.
 
 ## A hole after a kill
 
