@@ -41,7 +41,7 @@ These are CPU-seconds for a sixth of those rows, on a busy machine, with the eng
 | And the optimising compiler | 2.1 at first, then 0.5 | Every new engine would pay for it. |
 
 The 52 million rows now take 1.8 to 2.1 s, and 1.6 to 2.0 if the prefix leads. **That is still slower than 0.6,** which takes 0.5 to 0.6 s and 0.1 s on the same cores: the order of texts lets it skip most groups. Rows in no order gain nothing. 4,000 drawn questions had no wrong answer.
-In a later run, at e9a47be9, the two took 1.9 and 2.0 s at first and about 20 ms when asked again. So only the first of `HistorySpeed`'s repeats now times such a question.
+In a later run, at e9a47be9, the two took 1.9 and 2.0 s at first and about 20 ms when asked again. Equal questions now share an answer, so only the first of `HistorySpeed`'s repeats now times such a question.
 
 My first version left all but the first row of each run null, since the driver starts a vector with no valid rows. The top 20 came out the same, and only a count beside it showed that.
 
