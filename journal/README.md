@@ -186,6 +186,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
+| [connectors-read-against-their-sources](connectors-read-against-their-sources.md) | What the agent, the sinks and the alert sender assume of other programs |
 | [collectors-read-against-their-sources](collectors-read-against-their-sources.md) | What remote write, OTLP, Avro, gzip and traceroutes really promise, and runs with real clients |
 | [dashboards](dashboards.md) | Questions up to the present while a query is stale; catalogs and cursors for tools; what a panel costs |
 | [late-spells](late-spells.md) | What a console node records of late windows, for `braid incidents` |
