@@ -114,3 +114,47 @@ Those probes have leases of 10 s. So at 9cf56f48, `shipped-senders.py` took agen
 ## Not reached
 
 Upgrades with warm standbys, TLS, shards, real power loss, a table whose plan differs, or over 12 nodes. Questions over packed results. Fences, closes after a lost disk, and stand-ins had no campaign of their own.
+
+# The third check: second faults, the old scripts and the release
+
+A third independent tester (a model) had six cores of a very busy machine, so again no run says anything about deadlines.
+
+## The regression scripts
+
+Most had not run since 0.6. Of 441, 287 ran, on five commits from 98e54fe6 to c5caff59. They include all of `saving`, `late-rows`, `tables`, `results`, `copies`, `catalog` and `connectors`, apart from those in `gate` and `open`, which CI runs.
+283 held as they were.
+
+| Script | Outcome |
+| --- | --- |
+| [`far-inserts-hold-up-near-writers`](../checks/regressions/tables/far-inserts-hold-up-near-writers.md) | **Fails,** twice in two runs, and holds on 0.6. The one writer takes about 6 changes a second to a table whose trio spans continents, where 0.6 took 11. It is listed as open. |
+| `restore-reorders-old-query` | 0.7 refuses this upgrade on purpose. The script now demands the refusal, its advice, and the same rows from 0.3 afterwards. It holds. |
+| `slow-insert-undoes-a-tenants-delete-by-key` | No verdict. Its reads no longer hold an `INSERT` up. |
+| `few-deaths-hold-a-shard` | No verdict. A starved node hung up on the flood that makes shards. |
+
+Besides CI's 26, 128 did not run: 25 of `history`, 24 of `senders`, 23 of `isolation`, 21 of `customers`, 11 of `sites`, 9 of `sql`, 8 of `placer`, 5 of `outputs` and 2 of `access`.
+
+## New campaigns
+
+Fences, closes after a lost disk and stand-ins each need a second fault at the right moment, which drawn faults seldom give. `second-faults.py` aims them, on disks that lose unsynced writes. Its queries wait for every site, so any mark or late row is a failure.
+
+`readers-through-faults.py` has fixed texts. To draw them, [`rig/stacks.py`](../checks/rig/stacks.py) has *layers*, which group by some columns and fold the others, and so give rows of the stream's own shape. Any drawn query can then read one.
+A layer over the stream is judged by the receipts, and a reader by the windows that consoles got of its input. Drawn readers have no joins or `LATEST`; only the fixed ones do.
+
+| Campaign | Commit | Right windows | What it met |
+| --- | --- | --- | --- |
+| `second-faults.py`, seeds 1 to 4 | 98e54fe6, f485a1a6, e92d8136 | 21,698 | 16 partitions that lost every replica, 10 fences, 12 closes and 2 lent seats. After kills and power losses the next window came within 1.6 s, which is before any repair. |
+| `readers-through-faults.py 7101 14` | 98e54fe6 | 4,721 | Three levels, through three suspensions, replacements, and five emptied disks |
+| `left-out-sites.py`, seeds 51 and 53, `orders stacked` | e92d8136, c5caff59 | 10,020 | 5,148 were drawn readers'. Two suspensions, 23 replacements in the stacks, three emptied disks |
+| `left-out-sites.py 52 200 6 5 pairs` | c5caff59 | 3,981 | Six console sites that returned for a moment. **One answer lacked a mark.** |
+| `held-input.py`, seeds 1 and 2 | b39823de | 1,900 | Logs at six times `retention_size`, full disks and power loss, while a site was out. At f485a1a6 it shows the loss, in 149 windows. |
+| `recovered-twice.py`, keeping each side | e92d8136 | 1,259 | The runbook's steps, with a seat that only one side had lent |
+| `live-upgrade.py 41 switch expired site nodes` | 52cd506e | 3,971 | `expired` compares consoles at all sites again. One that was cut off may skip windows past the retention, but none had to. |
+| [`slow-clock-is-late-before-its-heads-up`](../checks/regressions/late-rows/slow-clock-is-late-before-its-heads-up.md) | 98e54fe6, f485a1a6 | | 6 of 18 batches were late before the fix, and none after it. |
+
+**The find:** [an answer didn't name a site that its windows had left out](../checks/regressions/history/answer-does-not-name-a-left-out-site.md). 98c17fb2 fixes it. The script showed it in only one run of three, so its holding proves little.
+
+Three first tries failed by faults of the scripts, and the same seeds then held:
+
+- Seed 1 of `second-faults.py` waited for a warning to clear that its own probes cause.
+- Seed 3 restored an old disk with no `sync`, and then cut the power. The node refused the torn copy, and said why.
+- Seed 53 wanted a new reader's `partial` windows to have a past. They must now have exactly the seconds since it began.
