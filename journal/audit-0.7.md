@@ -158,3 +158,33 @@ Three first tries failed by faults of the scripts, and the same seeds then held:
 - Seed 1 of `second-faults.py` waited for a warning to clear that its own probes cause.
 - Seed 3 restored an old disk with no `sync`, and then cut the power. The node refused the torn copy, and said why.
 - Seed 53 wanted a new reader's `partial` windows to have a past. They must now have exactly the seconds since it began.
+
+## The last audit
+
+It ran on 8285053a, with fresh seeds and no training. Only 947bf27e changed the product after that, in a warning and a message.
+
+| Campaign | Right windows | What it met |
+| --- | --- | --- |
+| `ledger.py 7171 180`, with seven kinds of fault | 3,978, and 1,255 of standby feeds | 15 faults, among them three old disks and two empty ones; 333 exports |
+| `main-job.py`, seed 7179 | 8,960 copies | Six faults. Through a power loss, an emptied disk, two dead twins and a pause, no window was late. |
+| `left-out-sites.py 7172 170 12 4 orders stacked` | 5,463 | 2,695 were drawn readers', 900 of them with rows. Two suspensions, 15 replacements in the stacks, two emptied disks, two placers' deaths |
+| `left-out-sites.py 7177 120 4 5 pairs` | 2,644 | Four pairs of outages. All 239 answers had their marks, and the find's script held. |
+| `early-work.py 7173 100 24 2` | 2,621 | **It exits with 1:** see below. 8 faults, 3,058 late rows |
+| `early-work.py 7183 90 24 2` | 2,896 | 8 faults, two of them lost disks |
+| `second-faults.py 7178 4` | 1,676 | A fence, a close, and two partitions |
+| `shipped-senders.py 7174 8`, `MOODS=calm` | 513 | None of 32,538 rows was late, lost or doubled. |
+| `record.py ams damage,damage,wipe`, seed 7180 | 792 | Flipped bits beside 718 late rows, and queries that wait for them |
+| `drawn-upgrade.py`, from 0.6, seed 7175 | 10,160 | Panes whose input had expired, and an emptied disk |
+| `live-upgrade.py 7176 switch nodes placer edge` | 2,028 | Two placers were killed, and a site was cut off at the commit. `leave_out_after` now works there. |
+| `live-upgrade.py 7181 rolling nodes` | 3,421 | There and back, with 13 kills |
+
+No window was wrong, repeated or different between consoles, and no acknowledged row was lost. Two things stood still:
+
+- **Seed 7173's last window had not come after 150 s.** It waited under `outage_grace` for one of the probes that die, just as all others had ended. By reading, that is the known wait for a site's only probe. It was not traced.
+- **After a switch, queries that read only other queries stopped while a console site was cut off,** and went on when it healed. Their inputs flowed. It showed in seeds 41 and 7176. The likely cause is that such a query can't get a new version while console nodes are silent.
+
+The first try of `record.py` was given the site's name `1`. It takes three letters of a node's name for that, and so counted each export three times.
+
+## Not reached
+
+Deadlines, shards, TLS, a busy site under the shipped senders, `used-upgrade.py`, drawn joins of results, and more than 15 nodes. `pairs` doesn't aim at the case that [the proof leaves open](after-a-loss.md).

@@ -532,6 +532,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - added-address-column-stays-mapped ([script](../../checks/regressions/history/added-address-column-stays-mapped.md))
 - [added-column-depends-on-earlier-questions](added-column-depends-on-earlier-questions.md) ([script](../../checks/regressions/history/added-column-depends-on-earlier-questions.md))
 - [added-column-empty-in-history](added-column-empty-in-history.md) ([script](../../checks/regressions/history/added-column-empty-in-history.md))
+- answer-does-not-name-a-left-out-site ([script](../../checks/regressions/history/answer-does-not-name-a-left-out-site.md))
 - [answers-omit-a-trio-that-lost-its-disks](answers-omit-a-trio-that-lost-its-disks.md) ([script](../../checks/regressions/history/answers-omit-a-trio-that-lost-its-disks.md))
 - [bit-misread-once](bit-misread-once.md)
 - constant-key-stays-in-the-total ([script](../../checks/regressions/history/constant-key-stays-in-the-total.md))
