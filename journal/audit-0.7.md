@@ -161,7 +161,7 @@ Three first tries failed by faults of the scripts, and the same seeds then held:
 
 ## The last audit
 
-It ran on 8285053a, with fresh seeds and no training. Only 947bf27e changed the product after that, in a warning and a message.
+It ran on 8285053a, with fresh seeds and no training. Only 947bf27e changed the product after that, in a warning and a message, and the last row has that too.
 
 | Campaign | Right windows | What it met |
 | --- | --- | --- |
@@ -177,6 +177,7 @@ It ran on 8285053a, with fresh seeds and no training. Only 947bf27e changed the 
 | `drawn-upgrade.py`, from 0.6, seed 7175 | 10,160 | Panes whose input had expired, and an emptied disk |
 | `live-upgrade.py 7176 switch nodes placer edge` | 2,028 | Two placers were killed, and a site was cut off at the commit. `leave_out_after` now works there. |
 | `live-upgrade.py 7181 rolling nodes` | 3,421 | There and back, with 13 kills |
+| `left-out-sites.py 7185 120 14 4 orders stacked`, at 16ff0a98 | 4,419 | 2,444 were drawn readers'. Two suspensions, 12 replacements in the stacks, an emptied disk |
 
 No window was wrong, repeated or different between consoles, and no acknowledged row was lost. Two things stood still:
 
