@@ -134,6 +134,13 @@ public record Catalog(
         return inputs.stream().anyMatch(feed -> feed.trio().equals(trio));
     }
 
+    /** Whether an operator has said that a suspended site is gone for good. */
+    public boolean isRetired(String site) {
+        return inputs.stream()
+                .anyMatch(feed ->
+                        feed.removed() && topology.trio(feed.trio()).site().equals(site));
+    }
+
     /** The window in which the cluster formed. */
     public long firstInput() {
         return inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);

@@ -1,8 +1,10 @@
 package dev.braid.catalog;
 
+import dev.braid.operators.plan.ResultInput;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Windows of a query that left a site out. Kept results outlive their versions, and a window with no rows leaves no mark in their files. */
@@ -31,6 +33,14 @@ public record LeftOutSpan(String site, long firstWindow, long endWindow) {
                         Math.min(span.endWindow, version.endWindow())))
                 .filter(span -> span.firstWindow < span.endWindow)
                 .toList();
+    }
+
+    /** The windows of a reader that look back on this span of one of its inputs. */
+    Optional<LeftOutSpan> seenBy(Query reader, ResultInput read) {
+        if (endWindow <= reader.inputFromWindow()) return Optional.empty();
+        long first = Math.max(Math.max(firstWindow, reader.inputFromWindow()) + read.newest(), reader.firstWindow());
+        long end = Math.min(endWindow == Query.OPEN ? endWindow : endWindow + read.oldest(), reader.endWindow());
+        return first < end ? Optional.of(new LeftOutSpan(site, first, end)) : Optional.empty();
     }
 
     LeftOutSpan blurredWith(LeftOutSpan other) {

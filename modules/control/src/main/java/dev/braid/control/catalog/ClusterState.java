@@ -1,6 +1,7 @@
 package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Inputs;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -154,9 +155,12 @@ public record ClusterState(
 
     /** Whether an operator has said that a suspended site is gone for good. */
     public boolean isRemoved(String site) {
-        return catalog.inputs().stream()
-                .anyMatch(feed ->
-                        feed.removed() && topology().trio(feed.trio()).site().equals(site));
+        return catalog.isRetired(site);
+    }
+
+    /** All that a version depends on, through every level. */
+    public Inputs inputsOf(Query version) {
+        return Inputs.of(catalog, version);
     }
 
     /** Whether some operation waits only for the nodes' next reports. */
