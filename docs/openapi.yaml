@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: Braid
-  version: 0.7.0
+  version: 0.8.0
   description: >-
     Times are milliseconds since the epoch, and window W holds those from 1000·W up to 1000·(W+1). `x-role` is the least
     role that a call needs. http.md explains batches and streams, and security.md the tokens.

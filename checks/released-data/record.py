@@ -74,7 +74,7 @@ def events(second, window):
         apply("CREATE QUERY kept WITH (retention = '30 d') AS SELECT COUNT(*) AS n FROM measurements")
         apply("CREATE TABLE owners (prefix CIDR, customer VARCHAR NOT NULL, PRIMARY KEY (prefix))")
     if second == 12:
-        apply("CREATE TABLE rules (id BIGINT, customer VARCHAR NOT NULL, most BIGINT, PRIMARY KEY (id)) WITH (tenant_column = 'customer')")
+        apply("CREATE TABLE rules (id BIGINT, customer VARCHAR NOT NULL, most BIGINT, PRIMARY KEY (id)) WITH (tenant_column = 'customer', tenant_access = 'read')")
         apply("CREATE TABLE notes (customer VARCHAR, id BIGINT, note VARCHAR, PRIMARY KEY (customer, id)) WITH (tenant_column = 'customer')")
         apply("INSERT INTO rules VALUES (1, 'Aurora', 10), (2, 'Borealis', 20), (3, 'Aurora', 30); INSERT INTO notes VALUES ('Aurora', 1, 'a')")
         apply("CREATE QUERY ruled WITH (tenant_column = 'customer') AS SELECT customer, SUM(most) AS most FROM rules, (SELECT COUNT(*) AS n FROM pings) GROUP BY customer")

@@ -23,7 +23,7 @@ time.sleep(75)
 for node in c.nodes:
     checked = braid("check-data", c.data(node))
     say(node, "while it runs:", checked.stdout.strip())
-    need(checked.returncode == 0 and "format 4" not in text_of(c.data(node) + "/owner"), "the check failed: " + checked.stderr)
+    need(checked.returncode == 0 and "format 5" not in text_of(c.data(node) + "/owner"), "the check failed: " + checked.stderr)
 c.kill(*c.nodes)
 stopped = this_window()
 had = {query: list(console.windows) for query, console in consoles.items()}

@@ -56,7 +56,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReleasedDataTest {
     private static final List<String> STREAMS = List.of("measurements", "route_changes");
-    private static final List<String> FROM_0_5 = List.of("a19d894f", "7e0386d6");
+    private static final List<String> FROM_0_5 = List.of("a19d894f", "7e0386d6", "583111f9");
+    private static final List<String> FROM_0_6 = List.of("7e0386d6", "583111f9");
     private static final int WINDOWS_AFTER = 70;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -70,7 +71,17 @@ class ReleasedDataTest {
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables", "a19d894f", "7e0386d6"})
+    @ValueSource(
+            strings = {
+                "79992af",
+                "c73b1ab",
+                "f52223d5",
+                "38dce010",
+                "38dce010-tables",
+                "a19d894f",
+                "7e0386d6",
+                "583111f9"
+            })
     void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
@@ -104,7 +115,7 @@ class ReleasedDataTest {
             assertThat(JSON.readTree(request(nodes.getFirst(), "GET", "tables/owners/rows", ""))
                             .findValuesAsText("customer"))
                     .containsExactlyInAnyOrder("Aurora", "Cirrus");
-        if (release.equals("7e0386d6")) assertTenantsKeepTheirRows(nodes.getFirst(), last + WINDOWS_AFTER);
+        if (FROM_0_6.contains(release)) assertTenantsKeepTheirRows(nodes.getFirst(), last + WINDOWS_AFTER);
         if (release.startsWith("38dce010") || FROM_0_5.contains(release)) {
             assertThat(cluster.catalog().queries().stream()
                             .filter(query -> query.name().equals("replaced"))
@@ -123,7 +134,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010", "a19d894f", "7e0386d6"})
+    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010", "a19d894f", "7e0386d6", "583111f9"})
     void aTableOfAnEarlierReleaseOutlivesItsInputAndItsQuerysVersion(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         long last = JSON.readTree(
@@ -316,8 +327,29 @@ class ReleasedDataTest {
     }
 
     @Test
-    void aSuspensionGoesOnAndItsSiteCountsAgainAfterAResume() throws IOException {
-        Map<String, byte[]> files = unpack("7e0386d6-sites");
+    void readersOfResultsGoOnFromTheirState() throws IOException {
+        Map<String, byte[]> files = unpack("583111f9-readers");
+        List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
+        long last = JSON.readTree(delivered.getLast()).get("window").asLong();
+        List<NodeId> nodes = start(files, Windows.endMillis(last));
+        NodeId node = nodes.getFirst();
+        long next = feed(node, last + 1, 70);
+
+        assertAreUnchanged(delivered, nodes);
+        for (long window = last + 1; window < next; window++) {
+            long fed = Math.min(window - last, 60);
+            assertThat(rows(node, "prefixes", window)).isEqualTo("[{\"n\":8}]");
+            long recorded = 0;
+            for (long earlier = window - 59; earlier <= last; earlier++)
+                recorded += sum(rows(node, "sent", earlier), "n");
+            assertThat(sum(rows(node, "sent_in_a_minute", window), "n")).isEqualTo(recorded + 3 * fed);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7e0386d6-sites", "583111f9-sites"})
+    void aSuspensionGoesOnAndItsSiteCountsAgainAfterAResume(String release) throws IOException {
+        Map<String, byte[]> files = unpack(release);
         // The virtual network takes its delays from these.
         Path file = directory.resolve("cluster.yaml");
         Files.writeString(file, Files.readString(file).replace("europe\n", "europe\n    location: [52, 5]\n"));

@@ -15,7 +15,6 @@ import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.Planner;
 import dev.braid.upgrade.OwnerMark;
-import dev.braid.wire.Formats;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables as earlier releases kept them, with input that has expired or not. No reader may see fewer rows than another unless its windows say so. */
 class UpgradedTablesTest extends ScriptScenario {
+    private static final int FORMAT_OF_0_6 = 3;
     private static final String FILTERED = DERIVED_TABLE + " WHERE FAMILY(target) > 0";
 
     @TempDir
@@ -200,9 +200,7 @@ class UpgradedTablesTest extends ScriptScenario {
     private void upgrade(Consumer<Draft> asStored, Predicate<String> isLost) {
         rewriteCatalog(asStored, disk -> {
             disk.keySet().removeIf(isLost);
-            disk.put(
-                    OwnerMark.FILE,
-                    new OwnerMark(Formats.STORAGE - 1, "node").text().getBytes(StandardCharsets.UTF_8));
+            disk.put(OwnerMark.FILE, new OwnerMark(FORMAT_OF_0_6, "node").text().getBytes(StandardCharsets.UTF_8));
             try {
                 return Upgrades.of(disk, PLANNER, scratch);
             } catch (IOException refusal) {

@@ -25,7 +25,7 @@ public record OwnerMark(int format, String node) {
 
     /** Releases up to 0.4 quote it as they refuse to start, and then advise an empty directory. */
     public String text() {
-        return "Braid data, format %d, of the node %s\nIt needs Braid 0.7 or later: upgrade, and do not empty it.\n"
+        return "Braid data, format %d, of the node %s\nIt needs Braid 0.8 or later: upgrade, and do not empty it.\n"
                 .formatted(format, node);
     }
 }

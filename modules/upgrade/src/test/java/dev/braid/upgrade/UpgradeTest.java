@@ -79,9 +79,9 @@ class UpgradeTest {
             Query next = state.findHandover(query.name()) instanceof Handover handover ? handover.successor() : query;
             if (next == null || next.isRegionalFeed()) continue;
             int place = state.definitions().bindings().get(Definitions.key(next));
-            var today = (Planner.DeclaredQuery)
-                    PLANNER.planStored(state.definitions().texts().subList(0, place), next.sql())
-                            .getFirst();
+            var today = (Planner.DeclaredQuery) PLANNER.reading(state.results())
+                    .planStored(state.definitions().texts().subList(0, place), next.sql())
+                    .getFirst();
             assertThat(ScriptEditor.isSame(next, today)).as(next.name()).isTrue();
             assertThat(next.tables())
                     .allMatch(use -> use.table().isKeyed()
@@ -90,7 +90,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c73b1ab", "7e0386d6"})
+    @ValueSource(strings = {"c73b1ab", "7e0386d6", "583111f9"})
     void aKillAfterAnyWriteLeavesTheOldDirectoryOrOneThatTheNextStartFinishes(String recording) throws IOException {
         Path whole = Recording.unpack(recording, "ams-0", folder.resolve("whole"));
         Map<String, Digest> before = contents(whole);
@@ -116,7 +116,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"7e0386d6", "7e0386d6-sites"})
+    @ValueSource(strings = {"7e0386d6", "7e0386d6-sites", "583111f9", "583111f9-sites", "583111f9-readers"})
     void noQueryOfTheLastReleaseIsHeldUp(String recording) throws IOException {
         assertThat(Upgrade.prepare(Recording.unpack(recording, "ams-0", folder), PLANNER)
                         .notes())

@@ -259,12 +259,12 @@ class ShellTest {
         Path owner = directory.resolve("owner");
         Files.writeString(owner, "Braid data, format 1, of the node " + SELF + "\n");
         new DataDirectory(directory, SELF, loop, Metrics.NONE).close();
-        assertThat(owner).content().startsWith("Braid data, format 4, of the node " + SELF + "\n");
+        assertThat(owner).content().startsWith("Braid data, format 5, of the node " + SELF + "\n");
 
-        Files.writeString(owner, "Braid data, format 5, of the node " + SELF + "\n");
+        Files.writeString(owner, "Braid data, format 6, of the node " + SELF + "\n");
         assertThatThrownBy(() -> new DataDirectory(directory, SELF, loop, Metrics.NONE))
                 .hasMessageContaining("a later release");
-        assertThat(owner).content().contains("format 5");
+        assertThat(owner).content().contains("format 6");
     }
 
     @Test
