@@ -119,7 +119,7 @@ We looked again for a small rule, on paper, and found none. So it stays a known 
 | A mark carries the newest stub of each pair of members | The third catches up out of order, and may have just that one. |
 | Stop if a member lacks a witnessed batch that it had acknowledged, and another has restarted | That is one old disk and one power loss, which a trio must survive. |
 
-The design to try judges disks, and not batches. A mark would hold how far each member's log was synced, as far as its giver knows, and witnesses would keep the greatest of each. A member whose log is shorter then knows that its disk is old, whatever the third holds,
+The design to try judges disks, and not batches. It has [since been built](serials.md), with witnesses for the table trio. A mark would hold how far each member's log was synced, as far as its giver knows, and witnesses would keep the greatest of each. A member whose log is shorter then knows that its disk is old, whatever the third holds,
 and two such members already stop a trio. It changes the mark, the sender's rule and what a start notes.
 
 The table trio has no witnesses either, by [an earlier choice](copied-logs.md): a stop there costs every row. The placer's note of a member that has been away for 10 s is all that guards it.

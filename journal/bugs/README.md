@@ -10,6 +10,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [full-disk-dies-when-shards-come](full-disk-dies-when-shards-come.md) ([script](../../checks/regressions/saving/full-disk-dies-when-shards-come.md))
 - [full-disks-never-recover](full-disks-never-recover.md) ([script](../../checks/regressions/saving/full-disks-never-recover.md))
 - full-disks-refuse-shorter-retention ([script](../../checks/regressions/saving/full-disks-refuse-shorter-retention.md))
+- [known-n1-snapshots-lose-a-one-off](known-n1-snapshots-lose-a-one-off.md) ([script](../../checks/regressions/saving/known-n1-snapshots-lose-a-one-off.md))
+- [known-n2-table-trio-goes-back](known-n2-table-trio-goes-back.md) ([script](../../checks/regressions/saving/known-n2-table-trio-goes-back.md))
+- [marks-outgrow-the-header-limit](marks-outgrow-the-header-limit.md) ([script](../../checks/regressions/saving/marks-outgrow-the-header-limit.md))
 - [hung-disk-unnoticed](hung-disk-unnoticed.md)
 - [lent-seat-puts-both-copies-on-one-machine](lent-seat-puts-both-copies-on-one-machine.md) ([script](../../checks/regressions/saving/lent-seat-puts-both-copies-on-one-machine.md))
 - [lost-and-found-in-a-log](lost-and-found-in-a-log.md)

@@ -48,11 +48,18 @@ final class IngestOrders {
                     409,
                     "if the disk of " + call.name()
                             + " is empty or old, batches that only it and the dead member held can be lost, and consoles may see two versions of a window. Starting the dead member is safer. Force it if you are sure");
-        context.ingest()
-                .stopWaitingForDeadMembers(without -> call.confirm(call.name()
-                        + (without.isEmpty()
-                                ? " was not waiting for a dead member, or has lost its own disk and so can't do without it"
-                                : " goes on without " + without)));
+        context.ingest().stopWaitingForDeadMembers(without -> call.confirm(call.name() + effectOf(without)));
+    }
+
+    private String effectOf(List<NodeId> without) {
+        if (without.isEmpty())
+            return " was not waiting for a dead member, or has lost its own disk and so can't do without it";
+        return " goes on without "
+                + without.stream()
+                        .map(node -> node.equals(context.channel().self())
+                                ? "what its trio's old disks have lost"
+                                : node.name())
+                        .toList();
     }
 
     void acceptLoss(Call call) {

@@ -7,18 +7,25 @@ import dev.braid.gateway.inlet.Inlet;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.Mark;
 import dev.braid.ingest.Stub;
+import dev.braid.ingest.store.Serials;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
+import dev.braid.wire.WireWriter;
 import dev.braid.world.World;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a mark that the cluster has given reaches a trio, and none is dropped before a member has accounted for it. */
 class MarkEchoesTest {
@@ -83,6 +90,38 @@ class MarkEchoesTest {
         lost.clear();
         MarkEchoes marks = signedWith(1);
         assertThat(marks.give(stub("ams", 30), marks.hear(mark))).containsOnlyOnce(":");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 63})
+    void fifteenMarksFitAHeaderWhileNoneIsAccountedForAndEachKeepsItsTriosOldest(int nameLength) {
+        var kept = new TreeMap<String, String>();
+        var synced = new Serials(Collections.nCopies(3, new Serials.Synced(-1, 1L << 48)));
+        for (int batch = 0; batch < 150; batch++) {
+            String trio = "a".repeat(nameLength) + "+" + (10 + batch % 15);
+            var stub = new Stub(trio + "/16", 1L << 31, new Digest(batch, 0), synced);
+            lost.add(stub);
+            echoed.clear();
+            MarkEchoes marks = signedWith(1);
+            kept.put(trio, marks.give(stub, marks.hear(String.join(",", kept.values()))));
+            assertThat(String.join(",", kept.values())).hasSizeLessThan(7300);
+        }
+        assertThat(echoed).doesNotHaveDuplicates();
+        assertThat(echoed.stream().filter(stub -> stub.key().high() < 15)).hasSize(15);
+    }
+
+    @Test
+    void aMarkOfRelease07IsStillHeard() {
+        var claim = new WireWriter()
+                .i64(9)
+                .varint(5)
+                .varint(4)
+                .text("ams")
+                .varint(5)
+                .digest(new Digest(1, 0));
+        byte[] signed = new Tokens(List.of(new byte[] {1})).prove(claim);
+        signedWith(1).hear("ams:" + Base64.getUrlEncoder().withoutPadding().encodeToString(signed));
+        assertThat(echoed).containsExactly(stub("ams", 1));
     }
 
     private static Stub stub(String shard, int batch) {

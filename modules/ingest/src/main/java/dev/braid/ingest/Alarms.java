@@ -78,7 +78,7 @@ final class Alarms {
                             + (member.trio().keepsTables()
                                     ? "`braid nodes accept-loss --trio _tables` gives up all their rows,"
                                     : "suspend the site and run `braid nodes accept-loss`,")
-                            + " or see the runbook for how to go on from the one that is left.");
+                            + " or see the runbook for how to go on with what is left.");
             return;
         }
         if (!member.recovering.recovery.isReady()) {

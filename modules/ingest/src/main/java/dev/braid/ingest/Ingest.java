@@ -72,6 +72,11 @@ public interface Ingest extends IngestCondition {
         isAccountedFor.accept(true);
     }
 
+    /** Goes on once a node outside the trio has the mark of this member's last receipt on disk, or after a moment if that node is slow. */
+    default void whenWitnessed(String trio, Runnable then) {
+        then.run();
+    }
+
     /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
     default void whenTaken(Runnable task) {
         task.run();
@@ -151,7 +156,8 @@ public interface Ingest extends IngestCondition {
     /**
      * An operator's command: a restarted node goes on after merging with one peer, if the other is out of reach. Replies with
      * the peers that it does without. If this node's disk is empty or old, that can lose acknowledged batches, and seal a
-     * window differently from how the missing peer did.
+     * window differently from how the missing peer did. A trio that witnesses have shown to be on old disks goes on with what those hold, and
+     * for that the reply names this node itself.
      */
     default void stopWaitingForDeadMembers(Consumer<List<NodeId>> reply) {
         reply.accept(List.of());

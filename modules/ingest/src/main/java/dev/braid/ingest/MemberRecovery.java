@@ -64,6 +64,7 @@ final class MemberRecovery {
         recovery.configure(new Recovery.Brief(
                 trio.members(),
                 isHeir,
+                trio.keepsTables(),
                 hasSpares(trio, catalog.topology()),
                 knownSealedBefore(trio, catalog),
                 placersMarks(trio, catalog),
@@ -80,6 +81,7 @@ final class MemberRecovery {
             }
             case PROVENANCE -> refill.provenance.receive(peer, in);
             case HIGH_WATER -> refill.highWater.receive(peer, in);
+            case OLD_DISKS -> refill.oldDisks.receive(peer, in);
             case RECOPY -> recopying.receiveRequest(peer);
             case RECOPIED -> recopying.receiveAnswer(peer);
             default -> throw new IllegalArgumentException(item + " is no part of recovery");
@@ -93,6 +95,7 @@ final class MemberRecovery {
     }
 
     void step() {
+        refill.oldDisks.step();
         fencing.step(recovery.needsFence());
         recovery.step();
         refill.step(recovery.isReady());
@@ -116,6 +119,7 @@ final class MemberRecovery {
 
     /** See {@link Ingest#stopWaitingForDeadMembers}. */
     Optional<NodeId> stopWaiting() {
+        if (recovery.keepWhatIsLeft()) return Optional.of(core.self);
         return Optional.ofNullable(fencing.liftAlone()).or(() -> Optional.ofNullable(recovery.stopWaiting()));
     }
 
@@ -178,7 +182,7 @@ final class MemberRecovery {
                 .toList();
     }
 
-    /** The table trio has no marks, since it could go on from a loss only by giving up every row. */
+    /** The table trio has no high-water marks, since it could go on from such a loss only by giving up every row. */
     private long marksCountFrom(Trio trio, Catalog catalog) {
         if (trio.keepsTables()) return Long.MAX_VALUE;
         return asAddedShard(trio, catalog) instanceof Shard shard ? shard.usedFromWindow() : 0;

@@ -30,6 +30,8 @@ final class Seat {
     /** The shipped senders try again within a second, and a stub is looked up within the next. A start is known only to the second. */
     private static final long SENDERS_MILLIS = 3500;
 
+    final Deposits deposits;
+
     private final NodeId self;
     private final ShardLoops loops;
     private final Offer.Carrier carrier;
@@ -38,7 +40,6 @@ final class Seat {
     private final List<LocalShard> further = new ArrayList<>();
 
     private final TrioMember first;
-    private final Witnesses.Deposit deposit;
     private @Nullable JoinedLog log;
     private Trio trio;
     private Buckets buckets;
@@ -48,14 +49,7 @@ final class Seat {
     private long toldIn;
     private boolean isRetired;
 
-    Seat(
-            ShardLoops loops,
-            Offer.Carrier carrier,
-            Witnesses witnesses,
-            Trio trio,
-            Catalog catalog,
-            long firstWindow,
-            boolean isFounder) {
+    Seat(ShardLoops loops, Offer.Carrier carrier, Trio trio, Catalog catalog, long firstWindow, boolean isFounder) {
         this.loops = loops;
         this.carrier = carrier;
         this.trio = trio;
@@ -64,16 +58,17 @@ final class Seat {
         first = start(Shard.FIRST, catalog, firstWindow).member();
         if (isFounder) first.recovering.recovery.startAsFounder();
         log = new JoinedLog(first, further);
-        deposit = witnesses.new Deposit(this);
-        deposit.configure(catalog.topology());
+        ShardLoop own = loops.numbered(Shard.FIRST);
+        deposits = new Deposits(own.platform.loop(), self, own.calls, this);
         followShards(catalog);
+        deposits.configure(catalog.topology());
     }
 
     void configure(Trio next, Catalog catalog) {
         trio = next;
         buckets = catalog.topology().site(trio.site()).buckets();
         tell(member -> member.configure(next, catalog));
-        deposit.configure(catalog.topology());
+        deposits.configure(catalog.topology());
         followShards(catalog);
     }
 
@@ -218,9 +213,7 @@ final class Seat {
 
     /** See {@link Ingest#echoed}. A high-water mark concerns all shards, and a stub one. */
     void audit(Mark mark, Consumer<Boolean> isAccountedFor) {
-        if (trio.keepsTables()) isAccountedFor.accept(true);
-        else if (isRetired || !(findShard(mark.stub().shard()) instanceof LocalShard shard))
-            isAccountedFor.accept(false);
+        if (isRetired || !(findShard(mark.stub().shard()) instanceof LocalShard shard)) isAccountedFor.accept(false);
         else {
             // Only a member that is ready knows the gaps, and it stops the trio before it saves another batch.
             boolean isJudged = isReady();

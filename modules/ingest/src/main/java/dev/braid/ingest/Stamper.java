@@ -190,7 +190,7 @@ final class Stamper {
         }
 
         private void answerAs(Counted counted) {
-            var stub = new Stub(store.shard(), counted.window, counted.key);
+            var stub = new Stub(store.shard(), counted.window, counted.key, peers.serials);
             var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window), stub);
             if (batch.request() == null) answer(receipt);
             else if (store.find(counted.window, counted.key) instanceof Entry entry

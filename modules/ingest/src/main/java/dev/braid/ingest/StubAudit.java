@@ -30,6 +30,9 @@ final class StubAudit {
 
     /** Whether the mark shows no loss. If that isn't plain yet, the search begins. */
     boolean accountsFor(Mark mark) {
+        if (mark.givenIn() >= core.ledger.firstWindow())
+            recovering.refill.oldDisks.hear(mark.stub().synced());
+        if (recovering.recovery.hasGoneBack()) core.pulse.wake();
         if (isAccountedFor(mark)) return true;
         if (open.size() < MOST_OPEN) open.add(mark);
         if (!isBusy) searchIn(COPY_NANOS);

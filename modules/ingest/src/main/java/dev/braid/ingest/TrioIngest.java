@@ -114,7 +114,7 @@ public final class TrioIngest implements Ingest {
                 this::serve);
         loops = new ShardLoops(ownLoop, messengers);
         forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
-        witnesses = new Witnesses(platform, self, ownLoop.calls);
+        witnesses = new Witnesses(platform);
     }
 
     /** Call before the first catalog. */
@@ -158,6 +158,12 @@ public final class TrioIngest implements Ingest {
         else if (mark.cluster() != cluster() || !isOpened(mark.trio())) isAccountedFor.accept(true);
         else if (seats.get(mark.trio()) instanceof Seat seat) seat.audit(mark, isAccountedFor);
         else forwarding.echo(catalog.topology().trio(mark.trio()), mark, isAccountedFor);
+    }
+
+    @Override
+    public void whenWitnessed(String trio, Runnable then) {
+        if (seats.get(trio) instanceof Seat seat) seat.deposits.whenWitnessed(then);
+        else then.run();
     }
 
     @Override
@@ -227,9 +233,7 @@ public final class TrioIngest implements Ingest {
         boolean isFounder = feed.founders().contains(life) && !seenOpen.contains(trio.name());
         seats.put(
                 trio.name(),
-                held != null
-                        ? held
-                        : new Seat(loops, this::carry, witnesses, trio, next, feed.firstWindow(), isFounder));
+                held != null ? held : new Seat(loops, this::carry, trio, next, feed.firstWindow(), isFounder));
     }
 
     private void leave(Trio trio, Seat seat, Catalog next) {
@@ -622,7 +626,7 @@ public final class TrioIngest implements Ingest {
     private void serve(NodeId from, String name, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
         Seat seat = seats.get(Shard.trioOf(name));
         if (request == Calls.Request.READ_THROUGH) readThrough.refresh(() -> reply.accept(forwarding.testify(name)));
-        else if (request == Calls.Request.WITNESS) reply.accept(witnesses.serve(from, name, in));
+        else if (request == Calls.Request.WITNESS) witnesses.serve(from, name, in, reply);
         else if (seat != null && seat.findShard(name) instanceof LocalShard shard)
             switch (request) {
                 case PARCEL -> reply.accept(forwarding.parcels.receive(in));

@@ -322,7 +322,8 @@ final class TrioMember implements TrioPeer.Handler {
                 siteMillis,
                 saving.moves.buckets().newestPlan(),
                 catalogFence.mark(),
-                peers.ownMachine);
+                peers.ownMachine,
+                peers.serials);
     }
 
     @Override
@@ -358,7 +359,8 @@ final class TrioMember implements TrioPeer.Handler {
                 saving.receive(peer, item, in);
             case POLL, LEASES, JUDGED, SLOW_ANSWER, HEADS_UP, SPAN, SOURCE, RELEASE, RELEASE_GONE ->
                 closing.receive(peer, item, in);
-            case GREETING, FENCE, REACH, PROVENANCE, HIGH_WATER, RECOPY, RECOPIED -> recovering.receive(peer, item, in);
+            case GREETING, FENCE, REACH, PROVENANCE, HIGH_WATER, OLD_DISKS, RECOPY, RECOPIED ->
+                recovering.receive(peer, item, in);
             case ACCEPTOR_STATE -> core.agreement.receiveAcceptorState(peer, in);
             case DECIDED -> core.agreement.receiveDecided(peer, in.varint(), Seal.read(in));
             case ASK_FOR_KEYS -> core.agreement.receiveAskForKeys(peer, in.varint());

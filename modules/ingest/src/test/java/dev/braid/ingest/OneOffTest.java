@@ -123,7 +123,7 @@ class OneOffTest {
             String rows = "{\"ts\":%d,\"n\":2},{\"ts\":%<d,\"n\":1}".formatted(ts);
             assertThat(SavingTest.late(site.run(waitMillis).save(1, oneOff(rows, null))))
                     .isEmpty();
-            assertThat(site.save(2, oneOff("{\"n\":2},{\"n\":1}", "a"))).isEqualTo(receipt);
+            assertIsTheSameReceipt(site.save(2, oneOff("{\"n\":2},{\"n\":1}", "a")), receipt);
         }
         assertThat(site.run(3000).export(0, TestSite.FIRST_WINDOW, site.window()))
                 .hasSize(2);
@@ -157,11 +157,18 @@ class OneOffTest {
         site.machine(1).losePower();
         site.run(200_000).machine(1).start();
         site.run(10_000);
-        for (int node = 0; node < 3; node++)
-            assertThat(site.save(node, oneOff("{}", "a"))).isEqualTo(first);
+        for (int node = 0; node < 3; node++) assertIsTheSameReceipt(site.save(node, oneOff("{}", "a")), first);
         site.save(1, oneOff("{}", "b"));
         site.run(3000);
         assertThat(counted()).isEqualTo(2);
+    }
+
+    /** Only the disks' serials have moved on. */
+    private static void assertIsTheSameReceipt(SaveOutcome again, SaveOutcome first) {
+        assertThat(again)
+                .usingRecursiveComparison()
+                .ignoringFields("stub.synced")
+                .isEqualTo(first);
     }
 
     @Test

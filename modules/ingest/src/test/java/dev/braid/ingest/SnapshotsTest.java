@@ -113,6 +113,65 @@ class SnapshotsTest {
         assertThat(show(2, mark)).isTrue();
     }
 
+    /** The third member has missed a one-off, and has the batch of the sender's last receipt. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aMarkSpeaksForTheEarlierReceiptsToo(int oldDisks) {
+        long now = site.world.millis(), window = site.window();
+        Batch known = TestSite.batch("a", now - 50, now, true, 1);
+        site.isolate(OUTSIDER);
+        site.save(0, known);
+        site.run(50).machine(2).losePower();
+        List<Map<String, byte[]>> snapshots = snapshots();
+        assertThat(show(1, save(site, "one-off"))).isTrue();
+        var mark = new Mark(0, window, 0, ((SaveOutcome.Saved) site.save(1, known)).stub());
+        for (int node : new int[] {0, 1, OUTSIDER}) site.machine(node).losePower();
+        for (int node = 0; node < oldDisks; node++) site.machine(node).disk().restore(snapshots.get(node));
+        site.run(2000).world.machines().forEach(Machine::start);
+        site.run(2000);
+        show(2, mark);
+        assertLost(oldDisks == 2);
+        if (oldDisks == 2) {
+            assertThat(site.tryExport(2, window, window)).isEmpty();
+            assertThat(site.stopWaiting(1)).containsExactly(site.ids.get(1));
+            assertLost(false);
+        }
+        assertThat(site.export(2, window, window)).hasSize(oldDisks == 2 ? 1 : 2);
+        assertThat(show(2, mark)).isTrue();
+    }
+
+    @Test
+    void aThirdMemberThatStaysUpIsAWitness() {
+        site.isolate(OUTSIDER);
+        List<Map<String, byte[]>> snapshots = snapshots();
+        long now = site.world.millis();
+        for (int batch = 0; batch < 4; batch++)
+            site.save(batch % 2, TestSite.batch("a" + batch, now - 50, now, true, 1));
+        site.run(100);
+        for (int node = 0; node < 2; node++) site.machine(node).losePower();
+        for (int node = 0; node < 2; node++) {
+            site.machine(node).disk().restore(snapshots.get(node));
+            site.machine(node).start();
+        }
+        assertLost(true);
+    }
+
+    @Test
+    void disksThatGoBackOneAtATimeLoseNothingThoughAMarkShowsThemAllOld() {
+        List<Map<String, byte[]>> snapshots = snapshots();
+        Mark mark = save(site, "one-off");
+        for (int node = 0; node < 3; node++) {
+            // Each starts together with another, whose disk is sound.
+            site.run(5000).machine((node + 1) % 3).losePower();
+            site.machine(node).losePower();
+            site.machine(node).disk().restore(snapshots.get(node));
+            site.world.machines().stream().filter(each -> !each.isUp()).forEach(Machine::start);
+        }
+        site.run(5000);
+        for (int node = 0; node < 3; node++) assertThat(show(node, mark)).isTrue();
+        assertLost(false);
+    }
+
     private static TestSite atTheSnapshot() {
         var site = new TestSite(1, 4).unsharded().start();
         site.follows = false;
@@ -150,7 +209,7 @@ class SnapshotsTest {
 
     private void leaveWithTheOutsider(Mark mark) {
         byte[] request = mark.write(new WireWriter().bool(false).bool(true)).toBytes();
-        site.ingest(OUTSIDER).witnesses.serve(site.ids.getFirst(), TestSite.SITE, new WireReader(request));
+        site.ingest(OUTSIDER).witnesses.serve(site.ids.getFirst(), TestSite.SITE, new WireReader(request), _ -> {});
     }
 
     private boolean show(int node, Mark mark) {

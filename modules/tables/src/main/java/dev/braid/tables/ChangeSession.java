@@ -154,7 +154,9 @@ final class ChangeSession {
         mayBeSaved = true;
         node.ingest().save(Topology.TABLES, table.stream(), batch, saved -> {
             switch (saved) {
-                case SaveOutcome.Saved receipt when receipt.lateWindows().isEmpty() -> confirm(window + 1);
+                case SaveOutcome.Saved receipt
+                when receipt.lateWindows().isEmpty() ->
+                    node.ingest().whenWitnessed(Topology.TABLES, () -> confirm(window + 1));
                 case SaveOutcome.Saved receipt ->
                     saveLater(batch, Math.max(window + 1, Windows.of(receipt.openFromMillis())));
                 // It is too far ahead, and will fit in time. An earlier window would show it before changes that it

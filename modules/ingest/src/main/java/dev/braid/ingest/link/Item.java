@@ -48,6 +48,8 @@ public enum Item {
     LACKING(false, Pace.OVERTAKING),
     /** Up to where the sender gives no marks, and the cold starts that it knows of. */
     HIGH_WATER(true),
+    /** The serials that the sender skips, and the joint starts that it knows of. */
+    OLD_DISKS(false),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */

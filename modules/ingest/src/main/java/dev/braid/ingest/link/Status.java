@@ -1,6 +1,7 @@
 package dev.braid.ingest.link;
 
 import dev.braid.ingest.store.CatalogMark;
+import dev.braid.ingest.store.Serials;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
@@ -26,8 +27,9 @@ public record Status(
         long siteMillis,
         long newestPlan,
         CatalogMark catalogMark,
-        long machine) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
+        long machine,
+        Serials serials) {
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0, Serials.NONE);
 
     static Status read(WireReader in) {
         return new Status(
@@ -40,7 +42,8 @@ public record Status(
                 in.varint(),
                 in.varint(),
                 CatalogMark.read(in),
-                in.i64());
+                in.i64(),
+                Serials.read(in));
     }
 
     void write(WireWriter out) {
@@ -52,6 +55,6 @@ public record Status(
                 .varint(siteMillis)
                 .varint(newestPlan);
         catalogMark.write(out);
-        out.i64(machine);
+        serials.write(out.i64(machine));
     }
 }

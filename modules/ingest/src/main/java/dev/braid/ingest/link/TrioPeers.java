@@ -1,6 +1,7 @@
 package dev.braid.ingest.link;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.store.Serials;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -20,6 +21,10 @@ public final class TrioPeers implements Iterable<TrioPeer> {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     public final long ownMachine;
+
+    /** The most that this member has heard of each of the three. */
+    public Serials serials = Serials.NONE;
+
     private final Loop loop;
     private final List<TrioPeer> both = new ArrayList<>(2);
     private boolean spansMachines;

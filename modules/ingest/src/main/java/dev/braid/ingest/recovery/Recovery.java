@@ -62,6 +62,7 @@ public final class Recovery {
     public record Brief(
             List<NodeId> members,
             boolean isHeir,
+            boolean keepsTables,
             boolean hasSpares,
             long sealedBefore,
             List<Long> marks,
@@ -113,8 +114,8 @@ public final class Recovery {
 
     private final BooleanSupplier doubtsCatalog;
     private final Consumer<Consumer<Boolean>> catalogCheck;
-    private boolean isCheckingCatalog, hasCheckedCatalog;
-    private Brief brief = new Brief(List.of(), false, false, 0, List.of(), 0, 0);
+    private boolean isCheckingCatalog, hasCheckedCatalog, isAskingWitnesses;
+    private Brief brief = new Brief(List.of(), false, false, false, 0, List.of(), 0, 0);
     private Phase phase = Phase.GREETING;
     private Excuse excuse = Excuse.NONE;
 
@@ -164,6 +165,7 @@ public final class Recovery {
     public void configure(Brief next) {
         brief = next;
         fencing.configure(next.hasSpares);
+        refill.oldDisks.configure(next.members, next.isHeir);
     }
 
     /** See {@link Excuse#FOUNDER}. */
@@ -184,13 +186,15 @@ public final class Recovery {
         if (!isReady()) sendersMark = Math.max(sendersMark, mark);
         judge(mark);
         refill.highWater.hearSender(mark);
-        return keepsResealedWindows();
+        return hasGoneBack();
     }
 
     /** Others may have been lost until the start that followed, or with no such start until the present. */
     public void noteLossOfBatchSavedIn(long window) {
         long start = refill.highWater.lossShownBy(window + 1);
-        refill.noteResealedBefore((start != 0 ? start : Windows.of(peers.siteMillis()) + 1) + Refill.AHEAD_WINDOWS);
+        long before = start != 0 ? start : Windows.of(peers.siteMillis()) + 1;
+        if (brief.keepsTables) refill.oldDisks.noteLossBefore(before);
+        else refill.noteResealedBefore(before + Refill.AHEAD_WINDOWS);
     }
 
     /** The catalog has been found current since the gaps up to a window were noted, so the placer's marks have been heard. */
@@ -204,7 +208,7 @@ public final class Recovery {
         long until = refill.highWater.unwitnessedUntil();
         boolean isAlone =
                 !peers.get(0).status().ready() && !peers.get(1).status().ready();
-        return isAlone || keepsResealedWindows() || (until != 0 && window < until + Refill.AHEAD_WINDOWS);
+        return isAlone || hasGoneBack() || (until != 0 && window < until + Refill.AHEAD_WINDOWS);
     }
 
     /** Whether what the trio once saved may be on none of its disks. It would seal those windows again, without their rows. */
@@ -237,6 +241,7 @@ public final class Recovery {
     public boolean acceptLoss() {
         if (!hasLostHistory() || !lacksHistory()) return false;
         long first = refill.resealedBefore();
+        if (hasTwoOldDisks()) first = Math.max(first, refill.oldDisks.shownBefore() + Refill.AHEAD_WINDOWS);
         if (lacksSealedWindows() || hasLostTwoDisks())
             first = Math.max(first, Math.max(brief.sealedBefore, Windows.of(peers.siteMillis()) + 1));
         LOG.warn("{} give up all windows before {}", brief.members, first);
@@ -245,6 +250,19 @@ public final class Recovery {
         // The peers learn of it from new greetings.
         for (TrioPeer peer : peers) peer.reset();
         return true;
+    }
+
+    /** An operator's command: goes on with what old disks still hold. False unless a witness has shown them, and nothing worse. */
+    public boolean keepWhatIsLeft() {
+        if (!hasTwoOldDisks() || keepsResealedWindows() || lacksSealedWindows() || hasLostTwoDisks()) return false;
+        LOG.warn("{} go on with what their old disks hold", brief.members);
+        refill.noteLostBefore(Math.max(refill.oldDisks.shownBefore(), Windows.of(peers.siteMillis()) + 1));
+        return true;
+    }
+
+    /** Whether a witness has shown a loss that no operator has accepted. */
+    public boolean hasGoneBack() {
+        return keepsResealedWindows() || hasTwoOldDisks();
     }
 
     /** Whether this member knows which windows it may have closed, and so may store batches. */
@@ -275,6 +293,7 @@ public final class Recovery {
         if ((merged[0] && merged[1] && awaitsCatalog()) || awaitsCatalogForFence())
             return "checking that its catalog is current";
         if (merged[0] && merged[1] && !loop.clock().isSettled()) return "checking its clock";
+        if (phase == Phase.MERGING && isAskingWitnesses) return "asking other nodes whether its disk is current";
         if (phase == Phase.MERGING && gapEnd != 0 && merged[0] && merged[1]) return "telling the others of its start";
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
@@ -342,7 +361,7 @@ public final class Recovery {
     public void step() {
         for (int i = 0; i < brief.marks.size(); i++) judge(brief.marks.get(i));
         judge(sendersMark);
-        if (isReady() && keepsResealedWindows()) stop();
+        if (isReady() && hasGoneBack()) stop();
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (isReady()) keepUp();
@@ -398,9 +417,22 @@ public final class Recovery {
     private boolean merge() {
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
         if (!merged[0] || !merged[1] || awaitsCatalog() || !loop.clock().isSettled()) return false;
+        if (!hasJudgedDisks()) return false;
         agreement.advance();
         long backedByBoth = Math.min(ledger.closedBefore(), Math.min(backedBefore[0], backedBefore[1]));
         return noteGap() && agreement.votes().backBefore(backedByBoth);
+    }
+
+    /** The table trio first hears its witnesses, since it has no senders, and the placer keeps no mark for it. */
+    private boolean hasJudgedDisks() {
+        boolean isJoint = hasHistory(ledger.settledBefore(), Math.max(ledger.oldestKept(), refill.lostBefore()))
+                && refill.oldDisks.noteJointStart(Windows.of(peers.siteMillis()) + 1);
+        isAskingWitnesses = isJoint
+                && brief.keepsTables
+                && !hasForgottenNothing()
+                && refill.oldDisks.awaitsWitnesses()
+                && loop.nanos() - startedNanos < CATALOG_NANOS;
+        return !isAskingWitnesses && !hasTwoOldDisks();
     }
 
     /** False while no peer has agreed to it. */
@@ -492,7 +524,7 @@ public final class Recovery {
         LOG.warn(
                 "{} went on from old disks, and may lack batches before window {}",
                 brief.members,
-                refill.resealedBefore());
+                Math.max(refill.resealedBefore(), refill.oldDisks.shownBefore()));
         enter(Phase.GREETING);
         merged[0] = merged[1] = false;
         lackingTicks = LOST_TICKS;
@@ -500,16 +532,24 @@ public final class Recovery {
     }
 
     private boolean lacksHistory() {
-        return keepsResealedWindows() || lacksSealedWindows() || hasLostTwoDisks();
+        return hasGoneBack() || lacksSealedWindows() || hasLostTwoDisks();
+    }
+
+    private boolean keepsResealedWindows() {
+        return keptFrom() < refill.resealedBefore();
+    }
+
+    private boolean hasTwoOldDisks() {
+        return Math.max(keptFrom(), refill.lostBefore()) < refill.oldDisks.shownBefore();
     }
 
     /** What a peer has given up, this member gives up as it merges. */
-    private boolean keepsResealedWindows() {
+    private long keptFrom() {
         long kept = ledger.oldestKept();
         for (Side side : sides)
             if (side.greeting != null)
                 kept = Math.max(kept, side.greeting.progress().oldestKept());
-        return kept < refill.resealedBefore();
+        return kept;
     }
 
     /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
@@ -610,6 +650,7 @@ public final class Recovery {
     private void doWithout(TrioPeer peer) {
         merged[peer.slot()] = true;
         history.doWithout(peer);
+        refill.oldDisks.doWithout(peer);
     }
 
     /**
@@ -659,6 +700,7 @@ public final class Recovery {
             // The peer's votes can be taken on only now that their batches are here.
             if (!isReady() && !inherit(peer)) return;
             merged[peer.slot()] = true;
+            refill.oldDisks.mergedFrom(peer);
             backedBefore[peer.slot()] = Objects.requireNonNull(side.greeting).backedBefore();
             if (takesHistory) history.mergedAtStart(peer, true);
             peer.caughtUp(true);

@@ -6,6 +6,7 @@ import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.ColdStarts;
+import dev.braid.ingest.store.JointStarts;
 import dev.braid.ingest.store.Reach;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -43,6 +44,7 @@ public final class Refill {
 
     public final Provenance provenance;
     public final HighWater highWater;
+    public final OldDisks oldDisks;
     private final Loop loop;
     private final TrioPeers peers;
     private final Store store;
@@ -72,6 +74,8 @@ public final class Refill {
         provenance = new Provenance(peers, store, run, () -> mark(lacksBefore));
         ColdStarts starts = store.reach() instanceof Reach noted ? noted.coldStarts() : ColdStarts.NONE;
         highWater = new HighWater(peers, ledger, starts, () -> mark(lacksBefore));
+        JointStarts joint = store.reach() instanceof Reach noted ? noted.jointStarts() : JointStarts.NONE;
+        oldDisks = new OldDisks(self, loop.wallMillis(), peers, store.log(), ledger, joint, () -> mark(lacksBefore));
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
@@ -105,6 +109,7 @@ public final class Refill {
 
     /** Tells a peer what is on this disk. That goes ahead of the greeting. */
     public void tell(TrioPeer peer) {
+        oldDisks.tell(peer);
         Session session = sessions[peer.slot()];
         boolean news =
                 session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
@@ -156,6 +161,7 @@ public final class Refill {
         sessions[peer.slot()] = new Session();
         provenance.forget(peer);
         highWater.forget(peer);
+        oldDisks.forget(peer);
     }
 
     /**
@@ -236,6 +242,7 @@ public final class Refill {
     /** From here on, this member keeps what it acknowledges. */
     void mergedLiveWindows() {
         provenance.adopt();
+        oldDisks.merged();
         if (hasClosedNothingKept() || areBothCopied()) lackNothing();
         else if (lacksBefore == EVERYTHING || (wentBackTo != UNSAID && !isTheMissingDisk()))
             mark(Math.max(ledger.closedBefore(), Windows.of(peers.siteMillis())) + AHEAD_WINDOWS);
@@ -282,6 +289,7 @@ public final class Refill {
                 provenance.origin(),
                 provenance.stoppedRun(),
                 resealedBefore,
-                highWater.starts());
+                highWater.starts(),
+                oldDisks.starts());
     }
 }

@@ -288,8 +288,8 @@ public final class Intake {
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
             long openFrom = roster.promise(stored.label(), ledger.closedBefore());
-            reply.accept(
-                    new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom), Stub.of(store.shard(), batch)));
+            reply.accept(new SaveOutcome.Saved(
+                    List.of(), Windows.startMillis(openFrom), Stub.of(store.shard(), batch, peers.serials)));
         } else if (!content.isLarge()) await(stored, offer, repeat, reply);
         else if (store.content(stored) instanceof Content inPieces)
             await(stored, new Offer(batch, inPieces, offer.kin), repeat, reply);
@@ -300,11 +300,18 @@ public final class Intake {
         receipts.await(stored.label(), offer.content, repeat, outcome -> {
             if (outcome instanceof SaveOutcome.Saved saved) {
                 if (saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
-                if (!repeat) newest = new Receipt(saved.stub(), loop.wallMillis());
+                noteReceipt(saved.stub(), repeat);
             }
             if (outcome instanceof SaveOutcome.Overlaps) save(offer, false, reply);
             else reply.accept(outcome);
         });
+    }
+
+    /** A repeat may be of an old batch, whose stub would show less. But its first request may have had no receipt. */
+    private void noteReceipt(@Nullable Stub stub, boolean isRepeat) {
+        if (isRepeat && newest.stub() instanceof Stub last)
+            stub = new Stub(last.shard(), last.window(), last.key(), peers.serials);
+        newest = new Receipt(stub, loop.wallMillis());
     }
 
     private void vouchFirst(Offer offer, Consumer<SaveOutcome> reply) {

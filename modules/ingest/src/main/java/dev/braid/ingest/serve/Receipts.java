@@ -330,7 +330,10 @@ public final class Receipts {
             // A batch that was first stored long ago promises nothing about the windows that closed since.
             long openFrom = roster.promise(batch.label, onTimeFrom);
             batch.savedOnTime = late.isEmpty();
-            answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom), Stub.of(shard, batch.label)));
+            answer(
+                    batch,
+                    new SaveOutcome.Saved(
+                            late, Windows.startMillis(openFrom), Stub.of(shard, batch.label, peers.serials)));
         }
         endorse();
         for (TrioPeer peer : peers) tellOfReceipts(peer);

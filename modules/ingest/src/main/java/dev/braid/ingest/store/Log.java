@@ -57,6 +57,11 @@ public final class Log {
     private long committed;
     private long synced;
     private long syncs;
+    private long syncedSerial;
+
+    /** 0 while the serials stand still. */
+    private long nextSerial;
+
     private long writtenBytes;
     private long writtenClosedBefore;
     private boolean syncing;
@@ -71,6 +76,7 @@ public final class Log {
         this.directory = directory;
         this.active = active;
         this.onSynced = onSynced;
+        syncedSerial = active.serial;
         spare = new SpareSegment(platform.disk(), directory);
         allocated = (int) active.records().file().size();
         growAgainAtNanos = platform.loop().nanos();
@@ -143,6 +149,17 @@ public final class Log {
         return syncs;
     }
 
+    /** That of the last sync, or at first the one that was found on the disk. See {@link Serials}. */
+    public long serial() {
+        return syncedSerial;
+    }
+
+    /** Until this is called, each sync repeats the serial that was found. */
+    public void countSerialsAfter(long serial) {
+        nextSerial = serial + 1;
+        appended++;
+    }
+
     /** Whether a sync is wanted, beyond any that is running. */
     public boolean wantsSync() {
         return committed < wanted;
@@ -158,6 +175,7 @@ public final class Log {
         if (syncing) return;
         urgent = false;
         if (!wantsSync()) return;
+        long serial = appendSerial();
         Commit records = unwritten;
         unwritten = writing;
         writing = records;
@@ -190,6 +208,7 @@ public final class Log {
             syncNanos = Math.min(tookNanos, lastSyncNanos);
             lastSyncNanos = tookNanos;
             written.syncedEnd = end;
+            syncedSerial = serial;
             syncListener.accept(written);
             syncing = false;
             synced = ticket;
@@ -272,6 +291,15 @@ public final class Log {
         frame(NOTHING);
     }
 
+    /** With no room for it, the last one stands. */
+    private long appendSerial() {
+        if (room() < SLACK_BYTES) return active.serial;
+        if (nextSerial != 0) active.serial = nextSerial++;
+        head.clear().u8(Segment.RecordType.SERIAL.ordinal()).varint(active.serial);
+        frame(NOTHING);
+        return active.serial;
+    }
+
     /** What lies from a position on, if it may not have reached its file yet. */
     @Nullable
     WireReader pending(long salt, int position) {
@@ -329,6 +357,7 @@ public final class Log {
         Fence fence = active.fence;
         CatalogMark mark = active.catalogMark;
         next.reach = active.reach;
+        next.serial = active.serial;
         active = next;
         allocated = (int) next.records().file().size();
         rollWanted = false;

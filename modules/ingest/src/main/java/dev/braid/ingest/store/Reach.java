@@ -21,7 +21,8 @@ public record Reach(
         Origin origin,
         int stoppedRun,
         long resealedBefore,
-        ColdStarts coldStarts) {
+        ColdStarts coldStarts,
+        JointStarts jointStarts) {
     /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
     public record Origin(long segment, long birth) {
         public static final Origin UNKNOWN = new Origin(0, 0);
@@ -32,7 +33,8 @@ public record Reach(
         long lacksBefore = in.varint(), closedByAllBefore = in.varint();
         // Release 0.5 wrote no more.
         if (in.remaining() == 0)
-            return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0, 0, ColdStarts.NONE);
+            return new Reach(
+                    lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0, 0, ColdStarts.NONE, JointStarts.NONE);
         return new Reach(
                 lacksBefore,
                 closedByAllBefore,
@@ -40,7 +42,8 @@ public record Reach(
                 new Origin(in.varint(), in.i64()),
                 in.remaining() == 0 ? 0 : in.i32(),
                 in.remaining() == 0 ? 0 : in.varint(),
-                in.remaining() == 0 ? ColdStarts.NONE : ColdStarts.read(in));
+                in.remaining() == 0 ? ColdStarts.NONE : ColdStarts.read(in),
+                in.remaining() == 0 ? JointStarts.NONE : JointStarts.read(in));
     }
 
     void write(WireWriter out) {
@@ -49,7 +52,7 @@ public record Reach(
                 .varint(lostBefore)
                 .varint(origin.segment)
                 .i64(origin.birth);
-        if (stoppedRun == 0 && resealedBefore == 0 && coldStarts.gaps().isEmpty()) return;
         coldStarts.write(out.i32(stoppedRun).varint(resealedBefore));
+        jointStarts.write(out);
     }
 }

@@ -37,7 +37,11 @@ final class Segment {
         BORROWERS_FOOTER,
         CATALOG_MARK,
         /** One that has the {@link #catalogMark} after that. */
-        MARKED_FOOTER
+        MARKED_FOOTER,
+        /** Ends each commit. See {@link Serials}. */
+        SERIAL,
+        /** A marked footer that has the last {@link #serial} after the mark. */
+        NUMBERED_FOOTER
     }
 
     /** The index of the entries that touch one page. */
@@ -79,6 +83,7 @@ final class Segment {
     @Nullable
     Reach reach;
 
+    long serial;
     long begunInWindow;
     int end;
     int syncedEnd;
@@ -216,10 +221,10 @@ final class Segment {
     /** Writes the index, or throws {@link DiskFullException}. The records must be synced already, or it could outlast them. */
     void finish() {
         var out = new WireWriter(indexBytes + 64);
-        var footer = new WireWriter().u8(RecordType.MARKED_FOOTER.ordinal());
+        var footer = new WireWriter().u8(RecordType.NUMBERED_FOOTER.ordinal());
         footer.list(borrowed.entrySet(), (_, loan) -> footer.i64(loan.getKey()).varint(loan.getValue()));
         catalogMark.write(footer);
-        progress.write(footer);
+        progress.write(footer.varint(serial));
         footer.varint(parts.size());
         for (Part part : parts.values()) {
             part.position = end + out.size();
@@ -250,9 +255,12 @@ final class Segment {
         WireReader in = trailer == null ? null : records().read(trailer.i32());
         if (in == null) return false;
         RecordType type = in.oneOf(TYPES);
-        if (type == RecordType.BORROWERS_FOOTER || type == RecordType.MARKED_FOOTER) {
+        if (type == RecordType.BORROWERS_FOOTER
+                || type == RecordType.MARKED_FOOTER
+                || type == RecordType.NUMBERED_FOOTER) {
             for (long left = in.varint(); left > 0; left--) borrowed.put(in.i64(), in.varint());
-            if (type == RecordType.MARKED_FOOTER) catalogMark = CatalogMark.read(in);
+            if (type != RecordType.BORROWERS_FOOTER) catalogMark = CatalogMark.read(in);
+            if (type == RecordType.NUMBERED_FOOTER) serial = in.varint();
         } else if (type != RecordType.FOOTER) return false;
         end = (int) records().file().size();
         progress = Frontiers.read(in);
@@ -302,8 +310,12 @@ final class Segment {
                     borrow(label, Content.read(in));
                     found.add(new Found(position, () -> indexFound(label, position)));
                 }
+                case SERIAL -> {
+                    long noted = in.varint();
+                    found.add(new Found(position, () -> serial = noted));
+                }
                 case PIECE -> {}
-                case INDEX, FOOTER, BORROWERS_FOOTER, MARKED_FOOTER -> syncedEnd[0] = position;
+                case INDEX, FOOTER, BORROWERS_FOOTER, MARKED_FOOTER, NUMBERED_FOOTER -> syncedEnd[0] = position;
             }
         });
         while (damagedSpans < gaps.size() && gaps.get(damagedSpans) < syncedEnd[0]) damagedSpans++;

@@ -84,6 +84,8 @@ public final class Store {
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
         segments.getLast().catalogMark = catalogMark;
+        for (Segment segment : segments)
+            segments.getLast().serial = Math.max(segments.getLast().serial, segment.serial);
         for (Segment segment : segments.reversed())
             if (segments.getLast().reach == null) segments.getLast().reach = segment.reach;
         liveFrom(progress.settledBefore());

@@ -146,6 +146,23 @@ class ModelTest {
     }
 
     @Test
+    void serialsShowEveryLostBatchAndStopNoTrioForOneOldDisk() {
+        var model = new SerialModel(EnumSet.allOf(SerialModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes).containsExactly("confirmed", "reported");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void serialsGoWrongWithout(SerialModel.Rule rule) {
+        boolean guardsSoundTrios = EnumSet.range(
+                        SerialModel.Rule.A_MERGE_SKIPS_AHEAD, SerialModel.Rule.IT_TAKES_TWO_OLD_DISKS)
+                .contains(rule);
+        assertThat(new SerialModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .startsWith(guardsSoundTrios ? "a sound trio is stopped" : "a batch is lost in silence");
+    }
+
+    @Test
     void noSourceThatKeepsItsWordIsGivenUpOnAndNoOtherOutstaysItsLease() {
         var model = new LeaseModel(EnumSet.allOf(LeaseModel.Rule.class));
         assertThat(model.explore()).isNull();

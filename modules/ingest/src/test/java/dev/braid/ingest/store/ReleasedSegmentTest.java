@@ -30,7 +30,8 @@ class ReleasedSegmentTest {
         Store store = stores.getFirst();
         assertThat(store.segments().getFirst().finished).isTrue();
         assertThat(store.progress()).isEqualTo(new Frontiers(1001, 1000, 900));
-        assertThat(store.reach()).isEqualTo(new Reach(0, 990, 0, Reach.Origin.UNKNOWN, 0, 0, ColdStarts.NONE));
+        assertThat(store.reach())
+                .isEqualTo(new Reach(0, 990, 0, Reach.Origin.UNKNOWN, 0, 0, ColdStarts.NONE, JointStarts.NONE));
         assertThat(store.read(store.find(1000, Label.key(Label.Kind.SEAL, 1000))))
                 .containsExactly(1, 2, 3);
     }
