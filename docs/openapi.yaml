@@ -708,6 +708,7 @@ components:
         until: {type: integer, format: int64}
         last: {type: boolean}
         rows: {type: array, maxItems: 1000000, items: {type: object, description: The stream's columns}}
+        input_order: {type: array, items: {description: "A row's own time and its place in its input, as two integers, or null"}}
         one_off: {type: string, readOnly: true, description: The identity of a one-off request.}
         saved_as: {type: string, readOnly: true, description: The stored batch of a one-off or a relay.}
         late_windows: {type: array, readOnly: true, items: {type: integer, format: int64}}

@@ -19,7 +19,7 @@ so a writer uses one name for each cut, and the Kafka agent at most about ten a 
 That costs speed where a backlog is sparse: with two batches in flight, 600 rows in 600 windows left at about 28 a second on an overloaded machine.
 
 **Moves can reorder a key.** If an announcement is moved forward by 4 s and its withdrawal comes late, `LATEST` would keep the announcement. So the writer remembers the last stamp of 100,000 keys, and a late row follows it. After a restart it knows only where the last run ended,
-and moves a keyed row from the 5 s before that to there.
+and moves a keyed row from the 5 s before that to there. That failed in five ways, and [the order is now saved with the row](input-order.md).
 
 ## Values that can't be read
 

@@ -743,18 +743,22 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [kafka-refused-batch-skips-records](kafka-refused-batch-skips-records.md) ([script](../../checks/regressions/connectors/kafka-refused-batch-skips-records.md))
 - [kafka-remade-topic-inherits-offsets](kafka-remade-topic-inherits-offsets.md) ([script](../../checks/regressions/connectors/kafka-remade-topic-inherits-offsets.md))
 - [kafka-remade-topic-is-skipped](kafka-remade-topic-is-skipped.md) ([script](../../checks/regressions/connectors/kafka-remade-topic-is-skipped.md))
+- [kafka-restart-reorders-a-key](kafka-restart-reorders-a-key.md) ([script](../../checks/regressions/connectors/kafka-restart-reorders-a-key.md))
+- [kafka-restart-ties-a-keys-rows](kafka-restart-ties-a-keys-rows.md) ([script](../../checks/regressions/connectors/kafka-restart-ties-a-keys-rows.md))
 - [kafka-take-over-counts-records-twice](kafka-take-over-counts-records-twice.md) ([script](../../checks/regressions/connectors/kafka-take-over-counts-records-twice.md))
 - [killed-fping-hides-next-run](killed-fping-hides-next-run.md)
 - [known-k22-cumulative-fping](known-k22-cumulative-fping.md)
 - [last-loss-of-a-report-counts-as-a-reply](last-loss-of-a-report-counts-as-a-reply.md)
 - [leftovers-are-late-with-exit-0](leftovers-are-late-with-exit-0.md) ([script](../../checks/regressions/senders/leftovers-are-late-with-exit-0.md))
 - [listener-error-strands-batch](listener-error-strands-batch.md) ([script](../../checks/regressions/senders/listener-error-strands-batch.md))
+- [many-routes-lose-their-order](many-routes-lose-their-order.md) ([script](../../checks/regressions/senders/many-routes-lose-their-order.md))
 - [named-site-leaves-a-spool-behind](named-site-leaves-a-spool-behind.md) ([script](../../checks/regressions/connectors/named-site-leaves-a-spool-behind.md))
 - [number-kills-agent-on-pipe](number-kills-agent-on-pipe.md) ([script](../../checks/regressions/senders/number-kills-agent-on-pipe.md))
 - [one-refusal-behind-proxy-ends-agent](one-refusal-behind-proxy-ends-agent.md) ([script](../../checks/regressions/senders/one-refusal-behind-proxy-ends-agent.md))
 - [other-tears-double-a-run](other-tears-double-a-run.md)
 - [outage-in-catch-up-is-missed](outage-in-catch-up-is-missed.md) ([script](../../checks/regressions/late-rows/outage-in-catch-up-is-missed.md))
 - [overlapping-exports-count-twice](overlapping-exports-count-twice.md)
+- [overtaken-sample-wins-latest](overtaken-sample-wins-latest.md) ([script](../../checks/regressions/connectors/overtaken-sample-wins-latest.md))
 - [paused-cut-lacks-regions-and-past](paused-cut-lacks-regions-and-past.md)
 - [peer-column-in-capitals-is-ignored](peer-column-in-capitals-is-ignored.md) ([script](../../checks/regressions/senders/peer-column-in-capitals-is-ignored.md))
 - [piped-feed-keeps-routes-after-kill](piped-feed-keeps-routes-after-kill.md) ([script](../../checks/regressions/connectors/piped-feed-keeps-routes-after-kill.md))
@@ -796,6 +800,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [spool-goes-to-another-site](spool-goes-to-another-site.md) ([script](../../checks/regressions/senders/spool-goes-to-another-site.md))
 - [standard-time-is-read-as-summer-time](standard-time-is-read-as-summer-time.md) ([script](../../checks/regressions/senders/standard-time-is-read-as-summer-time.md))
 - [stopped-pipeline-keeps-routes](stopped-pipeline-keeps-routes.md) ([script](../../checks/regressions/connectors/stopped-pipeline-keeps-routes.md))
+- [stopped-replay-withdraws-routes-for-good](stopped-replay-withdraws-routes-for-good.md) ([script](../../checks/regressions/senders/stopped-replay-withdraws-routes-for-good.md))
 - [take-over-after-expiry-drops-new-records](take-over-after-expiry-drops-new-records.md) ([script](../../checks/regressions/connectors/take-over-after-expiry-drops-new-records.md))
 - [time-digits-guessed](time-digits-guessed.md) ([script](../../checks/regressions/senders/time-digits-guessed.md))
 - [time-with-zone-name-guessed](time-with-zone-name-guessed.md) ([script](../../checks/regressions/senders/time-with-zone-name-guessed.md))

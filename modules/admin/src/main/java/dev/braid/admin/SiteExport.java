@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.ExactJson;
 import dev.braid.frame.BatchParser;
+import dev.braid.frame.InputOrder;
 import dev.braid.frame.RowOrder;
 import dev.braid.frame.Schema;
 import dev.braid.platform.Progress;
@@ -204,10 +205,14 @@ final class SiteExport {
         part.put("from", Math.max(Windows.startMillis(first), batch.path("from").asLong()));
         part.put("until", Math.min(Windows.endMillis(last), batch.path("until").asLong()));
         ArrayNode kept = part.putArray("rows");
-        for (JsonNode row : batch.path("rows")) {
+        ArrayNode keptOrder = JSON.createArrayNode();
+        for (int position = 0; position < batch.path("rows").size(); position++) {
+            JsonNode row = batch.path("rows").get(position);
             long window = Windows.of(row.elements().next().asLong());
-            if (first <= window && window <= last && chosenWindows.test(window) && filter.admitsRow(row)) kept.add(row);
+            if (window < first || window > last || !chosenWindows.test(window) || !filter.admitsRow(row)) continue;
+            kept.add(row);
+            keptOrder.add(batch.path(InputOrder.FIELD).get(position));
         }
-        return part;
+        return batch.has(InputOrder.FIELD) ? part.set(InputOrder.FIELD, keptOrder) : part;
     }
 }

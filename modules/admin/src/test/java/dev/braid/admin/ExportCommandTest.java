@@ -121,6 +121,14 @@ class ExportCommandTest {
     }
 
     @Test
+    void theRowsThatAreLeftKeepTheirInputOrder() throws Exception {
+        batches = """
+                {"source":"p","from":99000,"until":101000,"rows":[{"ts":99000},{"ts":100000},{"ts":100001}],\
+                "input_order":[[1,1],null,[3,3]],"late_windows":[]}""";
+        assertThat(export("--only=site=ams")).contains("\"input_order\":[null,[3,3]]");
+    }
+
+    @Test
     void aTruthValueIsReadInAnyCaseOrRefused() throws Exception {
         assertThat(export("--only=b=TRUE")).isNotEmpty();
         assertThatThrownBy(() -> export("--only=b=maybe")).hasMessageContaining("maybe");

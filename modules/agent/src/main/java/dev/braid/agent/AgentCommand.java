@@ -318,9 +318,11 @@ public final class AgentCommand implements Tool {
             throws IOException, InterruptedException {
         // The input before this one may have ended in a gap.
         writer.resume();
+        // A feed's own times are when things happened, which can be long before it tells of them.
+        boolean keepsTimes = speed == null && !isSocket(name);
+        changes.keepTimes(keepsTimes);
         if (isLive(name)) {
-            // A feed's own times are when things happened, which can be long before it tells of them.
-            VouchedInput coverage = vouched(sending(layout, writer, !isSocket(name)), writer, changes);
+            VouchedInput coverage = vouched(sending(layout, writer, keepsTimes), writer, changes);
             if (routes instanceof RouteLog open) open.inputBegins();
             if (input.isRouting() || isSocket(name)) {
                 writer.coverNoFreezes();
@@ -339,21 +341,13 @@ public final class AgentCommand implements Tool {
                 OwnTimes.isLate(own, System.currentTimeMillis());
         };
         var replay = new Replay(
-                sending(layout, writer, speed == null), check, speed == null ? Double.POSITIVE_INFINITY : speed);
+                sending(layout, writer, keepsTimes), check, speed == null ? Double.POSITIVE_INFINITY : speed);
         read(name, format, replay);
         replay.finish();
     }
 
     private Format.Sink sending(RowLayout layout, StreamWriter writer, boolean keepsTimes) {
-        return values -> {
-            if (keepsTimes && values.getFirst() instanceof Long own) {
-                writer.addRowAt(own, layout.sent(values), layout.source(values), layout.key(values));
-                progress.rowSent(own, true);
-            } else {
-                writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
-                progress.rowSent();
-            }
-        };
+        return new WriterSink(writer, layout, keepsTimes, progress);
     }
 
     private VouchedInput vouched(Format.Sink rows, StreamWriter writer, RouteChanges changes) {

@@ -43,6 +43,12 @@ final class VouchedInput implements Format.Sink {
         change(0, sink -> sink.row(values));
     }
 
+    @Override
+    public synchronized void retraction(List<@Nullable Object> values, long undoneMillis) throws IOException {
+        resume();
+        rows.retraction(values, undoneMillis);
+    }
+
     /** Rows end a gap, since they show that the feed delivers. */
     @Override
     public synchronized void change(long millis, Format.Change change) throws IOException {

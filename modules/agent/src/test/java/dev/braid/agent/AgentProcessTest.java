@@ -23,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,10 @@ class AgentProcessTest {
 
     private final List<Process> started = new ArrayList<>();
     private final Set<String> saved = ConcurrentHashMap.newKeySet();
+
+    /** Of routes, by their own times and then their places. */
+    private final Map<String, String> kindsInOrder = new ConcurrentSkipListMap<>();
+
     private volatile Schema schema = RouteChanges.SCHEMA;
     private volatile boolean tellsColumns = true;
     private volatile boolean isRevoked;
@@ -116,6 +122,21 @@ class AgentProcessTest {
         first.waitFor();
         if (killed) assertThat(endInput(agent("", "--format=ris-live"))).isZero();
         assertThat(saved).anyMatch(row -> row.contains("withdraw"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void suchAWithdrawalUndoesJustItsAnnouncementSoThatTheArchiveCanBeReadAgain(boolean killed) throws Exception {
+        long second = System.currentTimeMillis() / 1000 - 300;
+        String archive = ARCHIVED.replace("NOW", "" + second);
+        String later = ARCHIVED.replace("NOW", "" + (second + 9)).replace("10.0.0.0", "11.0.0.0");
+        Process first = agent(archive + "~" + later, "--format=bgpdump");
+        awaitSaved("11.0.0.0");
+        if (killed) first.toHandle().destroyForcibly();
+        else first.toHandle().destroy();
+        first.waitFor();
+        endInput(agent(archive, "--format=bgpdump"));
+        assertThat(kindsInOrder.values()).containsExactly("announce", "withdraw", "announce", "announce", "withdraw");
     }
 
     @Test
@@ -283,6 +304,10 @@ class AgentProcessTest {
                 texts.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8)
                         + exchange.getRequestURI().getQuery());
             int status = texts.toString().contains("withdraw") ? statusOfWithdrawals : 200;
+            for (int row = 0; row < rows.size() && schema.equals(RouteChanges.SCHEMA); row++)
+                kindsInOrder.put(
+                        rows.order().ownMillis(row) + " " + rows.order().place(row),
+                        rows.texts(2).get(row));
             if (status == 200) saved.addAll(texts);
             reply(exchange, status, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");
         } else if (tellsColumns)

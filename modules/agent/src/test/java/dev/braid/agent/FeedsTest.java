@@ -319,7 +319,7 @@ class FeedsTest {
     @Test
     void aReplayForgetsARouteOnlyOnceItsWithdrawalIsPlayed() throws Exception {
         var sessions = new RouteTable();
-        sessions.add("::1", new BgpRoute(NetText.prefix("10.0.0.0/8"), ""));
+        sessions.add("::1", new BgpRoute(NetText.prefix("10.0.0.0/8"), ""), RouteTable.UNTIMED);
         var replay = new Replay(_ -> {}, _ -> {}, 1);
         new BgpDump(new TextValues(null, ZoneOffset.UTC, false), new RouteChanges(sessions, true), false)
                 .read(new BufferedReader(new StringReader("BGP4MP|1171158060|W|::1|1|10.0.0.0/8")), replay);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,11 @@ final class LateRows {
 
     private record Slot(long window, String carrier) {}
 
+    private record Newest(long ownMillis, long stamp) {}
+
     private static final class Load {
         final Map<String, Rows> bySource = new LinkedHashMap<>();
+        final Map<Object, Newest> newestOfKey = new HashMap<>();
         long until;
     }
 
@@ -72,20 +76,28 @@ final class LateRows {
         return bytes > OpenBatches.MOST_BYTES || parts == Batch.MAX_RELAYED_SOURCES || loads.size() == MOST_BATCHES;
     }
 
+    /** A key's rows with one time get later milliseconds of their window, for queries that go by {@code ts} alone. */
     void add(
             String carrier,
-            long window,
-            long stamp,
             List<? extends @Nullable Object> values,
-            @Nullable String rowSource) {
+            @Nullable String rowSource,
+            @Nullable Object key,
+            OwnTimes.Position position) {
+        long own = position.ownMillis(), window = Windows.of(own);
         OpenBatches.checkSource(rowSource);
         String source = rowSource == null ? writer : rowSource;
         var slot = new Slot(window, carrier);
         Load load = loads.get(slot) instanceof Load known ? known : new Load();
         Rows rows = load.bySource.get(source) instanceof Rows known ? known : new Rows(schema);
+        Newest before = load.newestOfKey.get(key);
+        boolean isNewest = before == null || own >= before.ownMillis();
+        long stamp =
+                before != null && isNewest ? Math.clamp(before.stamp() + 1, own, Windows.endMillis(window) - 1) : own;
         var row = new ArrayList<@Nullable Object>(values);
         row.addFirst(stamp);
         RowValues.append(rows, row);
+        position.giveToLast(rows);
+        if (key != null && isNewest) load.newestOfKey.put(key, new Newest(own, stamp));
         loads.put(slot, load);
         if (load.bySource.put(source, rows) == null) {
             parts++;

@@ -67,9 +67,13 @@ final class OpenBatches {
         from = present = needed = millis;
     }
 
-    /** Returns the row's stamp. */
-    long add(
-            long nowMillis, List<? extends @Nullable Object> values, @Nullable String rowSource, @Nullable Object key) {
+    /** @param position null for a row that has no time of its own */
+    void add(
+            long nowMillis,
+            List<? extends @Nullable Object> values,
+            @Nullable String rowSource,
+            @Nullable Object key,
+            OwnTimes.@Nullable Position position) {
         boolean isOwn = rowSource == null || rowSource.equals(source);
         checkSource(rowSource);
         Rows known = isOwn ? own : relayed.get(rowSource);
@@ -81,6 +85,7 @@ final class OpenBatches {
         row.add(stamp);
         row.addAll(values);
         RowValues.append(rows, row);
+        if (position != null) position.giveToLast(rows);
         if (known == null && rowSource != null) {
             relayed.put(rowSource, rows);
             bytes += 17 + 3L * rowSource.length();
@@ -89,7 +94,6 @@ final class OpenBatches {
         needed = Math.max(needed, stamp + 1);
         if (!isOwn) bytes += jsonBytesPerRow;
         bytes += bytesOf(row);
-        return stamp;
     }
 
     static void checkSource(@Nullable String rowSource) {
@@ -104,7 +108,7 @@ final class OpenBatches {
 
     /** At most what a row takes in a batch. */
     static long bytesOf(List<@Nullable Object> row) {
-        long bytes = 0;
+        long bytes = 2 * Long.BYTES;
         for (Object value : row) bytes += value instanceof CharSequence text ? 17 + 3L * text.length() : 17;
         return bytes;
     }

@@ -41,6 +41,9 @@ public final class Parcel {
         }
     }
 
+    /** As many as release 0.7 took turns with, so that a parcel that it left is finished under the same names. */
+    private static final int CARRIERS = 8;
+
     private final BatchSender sender;
     private final OwnTimes times;
     private final String carrier;
@@ -111,13 +114,11 @@ public final class Parcel {
     public boolean add(
             long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) {
         boolean isLate = OwnTimes.isLate(ownMillis, packedMillis);
-        if (!isLate && recent != null) times.note(ownMillis, recent.add(packedMillis, values, source, key), key);
-        else if (isLate || !recentAreSaved) {
-            long stamp = times.stampOfLate(ownMillis, key), window = Windows.of(ownMillis);
-            // A key's order can take a stamp into later windows, whose batches therefore have other carriers.
-            late.add(carrier + (isLate ? "." : "+") + window % OwnTimes.MOST_WINDOWS, window, stamp, values, source);
-            times.note(ownMillis, stamp, key);
-        } else return false;
+        OwnTimes.Position position = times.next(ownMillis, packedMillis);
+        if (!isLate && recent != null) recent.add(packedMillis, values, source, key, position);
+        else if (isLate || !recentAreSaved)
+            late.add(carrier + (isLate ? "." : "+") + Windows.of(ownMillis) % CARRIERS, values, source, key, position);
+        else return false;
         return true;
     }
 

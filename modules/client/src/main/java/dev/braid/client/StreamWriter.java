@@ -3,7 +3,6 @@ package dev.braid.client;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
-import dev.braid.wire.Windows;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -195,12 +194,13 @@ public final class StreamWriter implements AutoCloseable {
     public synchronized void addRow(
             List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
         long now = awaitRoom(() -> !open.needsCut(clock.millis()));
-        open.add(now, values, source, key);
+        open.add(now, values, source, key, null);
     }
 
     /**
      * The same for a row that brings its own time. If that is within {@link OwnTimes#TOLERANCE_MILLIS} of the present, the row is
-     * stamped like any other. An older one keeps it, and is late. One that is further ahead is a bad row.
+     * stamped like any other. An older one keeps it, and is late. One that is further ahead is a bad row. {@code LATEST} goes by the rows' own times,
+     * and then by the order in which they were added.
      */
     public synchronized void addRowAt(
             long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key)
@@ -209,14 +209,20 @@ public final class StreamWriter implements AutoCloseable {
             long now = awaitRoom(() -> !open.needsCut(clock.millis()));
             // The wait may have made it late.
             if (!OwnTimes.isLate(ownMillis, now)) {
-                times.note(ownMillis, open.add(now, values, source, key), key);
+                open.add(now, values, source, key, times.next(ownMillis, now));
                 return;
             }
         }
-        awaitRoom(() -> !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES);
-        long stamp = times.stampOfLate(ownMillis, key);
-        late.add(carrier, Windows.of(stamp), stamp, values, source);
-        times.note(ownMillis, stamp, key);
+        long now = awaitRoom(() -> !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES);
+        late.add(carrier, values, source, key, times.next(ownMillis, now));
+    }
+
+    /** Adds a row now that {@code LATEST} takes for the last one of an earlier time, so that it undoes that row and no later one. */
+    public synchronized void addRowAfter(
+            long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key)
+            throws IOException {
+        long now = awaitRoom(() -> !open.needsCut(clock.millis()));
+        open.add(now, values, source, key, times.next(ownMillis, now));
     }
 
     /** Returns the time at which a row can be added. */

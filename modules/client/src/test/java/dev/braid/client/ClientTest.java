@@ -327,7 +327,7 @@ class ClientTest {
         try (var earlier = new Spool(spool, SCHEMA)) {
             var open = new OpenBatches("probe", SCHEMA);
             open.startAt(1000);
-            for (int i = 0; i < 100; i++) open.add(1000, List.of("192.0.2.7", i), "p" + i, null);
+            for (int i = 0; i < 100; i++) open.add(1000, List.of("192.0.2.7", i), "p" + i, null, null);
             earlier.add(open.cut(1250, false));
             Path joined = earlier.backlog.take().cut().file;
             Files.move(joined, Path.of(joined.toString().replace(".relay", ".batches")));

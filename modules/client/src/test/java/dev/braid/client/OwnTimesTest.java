@@ -7,13 +7,17 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,17 +93,39 @@ class OwnTimesTest {
         assertThat(rejected).hasValue(1);
     }
 
+    /** Own times come in any order, and tie. The second run's clock is behind the first's. */
     @Test
-    void aLateRowFollowsAMovedOneOfItsKeyAlsoInTheNextRun() {
-        var times = new OwnTimes();
-        times.note(10_000, 14_000, "a");
-        assertThat(times.stampOfLate(9_000, "a")).isEqualTo(9_000);
-        assertThat(times.stampOfLate(11_000, "a")).isEqualTo(14_001);
-        assertThat(times.stampOfLate(11_000, "b")).isEqualTo(11_000);
-        var next = new OwnTimes();
-        next.follow(14_001);
-        assertThat(next.stampOfLate(11_000, "a")).isEqualTo(14_001);
-        assertThat(next.stampOfLate(8_000, "a")).isEqualTo(8_000);
+    void eachRowIsSavedWithItsOwnTimeAndItsPlaceThroughARestart() throws Exception {
+        var own = new ArrayList<Long>();
+        long second = System.currentTimeMillis() / 1000;
+        for (int behind : new int[] {0, 3000}) {
+            var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), "ams", "m", MockSite.SCHEMA);
+            InstantSource clock = InstantSource.offset(InstantSource.system(), Duration.ofMillis(-behind));
+            try (var writer = new StreamWriter(
+                    sender, "probe", MockSite.SCHEMA, new Spool(spool, MockSite.SCHEMA), QUIET, clock)) {
+                for (int row = 0; row < 300; row++) {
+                    own.add(1000 * (second - random.nextInt(12)));
+                    writer.addRowAt(
+                            own.getLast(),
+                            List.of("::1", own.size() - 1),
+                            row % 3 == 0 ? "other" : null,
+                            row % 2 == 0 ? "key" : null);
+                }
+            }
+        }
+        var byPlace = new TreeMap<Long, List<Long>>();
+        for (Batch batch : site.saved) {
+            var rows = new Rows(MockSite.SCHEMA);
+            batch.appendTo(rows);
+            for (int row = 0; row < rows.size(); row++)
+                byPlace.put(
+                        rows.order().place(row),
+                        List.of(rows.longs(2).get(row), rows.order().ownMillis(row)));
+        }
+        assertThat(byPlace.values())
+                .containsExactlyElementsOf(IntStream.range(0, own.size())
+                        .mapToObj(row -> List.of((long) row, own.get(row)))
+                        .toList());
     }
 
     /** Its packer and two heirs each send a drawn share of a parcel, in a drawn order. The heirs' input may have lost rows. */

@@ -201,29 +201,36 @@ public final class Batch {
      */
     static Batch of(Head head, Rows rows, ExtraFields extras, int @Nullable [] chosen, int mostBytes) {
         long[] spilled = {0};
-        WireWriter rest = encode(head, rows, extras, chosen, piece -> spilled[0] += piece.size());
+        InputOrder order = chosen == null ? rows.order() : rows.order().select(chosen);
+        WireWriter rest = encode(head, rows, extras, order, chosen, piece -> spilled[0] += piece.size());
         if (spilled[0] + rest.size() > mostBytes) throw new TooLarge();
         if (spilled[0] == 0) return new Batch(rest.toBytes());
         ByteBuffer whole = ByteBuffer.allocate((int) spilled[0] + rest.size());
         Consumer<WireWriter> append = piece -> whole.put(piece.array(), 0, piece.size());
-        append.accept(encode(head, rows, extras, chosen, append));
+        append.accept(encode(head, rows, extras, order, chosen, append));
         return new Batch(whole.array());
     }
 
-    /** The digest that such a batch would have. */
+    /** The digest that such a batch would have, with nothing but its columns. */
     static Digest digestOf(Head head, Rows rows, int[] chosen) {
         return Digest.of(sha -> {
             Consumer<WireWriter> update = piece -> sha.update(piece.array(), 0, piece.size());
-            update.accept(encode(head, rows, NO_EXTRAS, chosen, update));
+            update.accept(encode(head, rows, NO_EXTRAS, new InputOrder(), chosen, update));
         });
     }
 
     /** Hands out a piece whenever it has a large one, and returns the last. */
     private static WireWriter encode(
-            Head head, Rows rows, ExtraFields extras, int @Nullable [] chosen, Consumer<WireWriter> pieces) {
+            Head head,
+            Rows rows,
+            ExtraFields extras,
+            InputOrder order,
+            int @Nullable [] chosen,
+            Consumer<WireWriter> pieces) {
         int count = chosen == null ? rows.size() : chosen.length;
         WireWriter out = head.write(false, count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
         BatchColumns.writeExtras(extras, out);
+        BatchColumns.writeOrder(order, count, out);
         BatchColumns.write(rows, chosen, !extras.equals(ExtraFields.FORGOTTEN), out, () -> {
             if (out.size() < PIECE_BYTES) return;
             pieces.accept(out);
@@ -364,7 +371,8 @@ public final class Batch {
         appendTo(rows, NONE);
     }
 
-    /** The same, but the columns to skip stay empty. The first, which counts the rows, then has no particular values. */
+    /** The same, but the columns to skip stay empty. The first, which counts the rows, then has no particular values. The
+     * {@link InputOrder} counts as the column after the last. */
     public void appendTo(Rows rows, BitSet skipped) {
         if (relay) parts().forEach(part -> part.appendTo(rows, skipped));
         else BatchColumns.read(columns(), rowCount, rows, skipped);

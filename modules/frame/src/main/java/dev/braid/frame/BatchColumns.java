@@ -4,17 +4,18 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import dev.braid.wire.Words;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a batch, after its {@link ExtraFields} if it has any. Each is its null rows, then its values. */
+/** The columns of a batch, after its {@link ExtraFields} and its {@link InputOrder} if it has those. Each is its null rows, then its values. */
 final class BatchColumns {
     private static final int V4_ADDRESS = 32;
     /** An IPv6 shape less its tag. */
     private static final int V6_TAG_OFFSET = Net.V6 - V4_ADDRESS - 1;
 
-    /** Stands where the first column would begin with a 0. */
-    private static final int EXTRAS_TAG = 2;
+    /** These stand where the first column would begin with a 0. */
+    private static final int EXTRAS_TAG = 2, ORDER_TAG = 3;
 
     private BatchColumns() {}
 
@@ -27,12 +28,41 @@ final class BatchColumns {
         return in.remaining() > 0 && in.array()[in.position()] == EXTRAS_TAG;
     }
 
-    /** Moves on to the first column, and returns the extra fields that it has passed, if any. */
+    /** Returns the extra fields that it has passed, if any. */
     static @Nullable WireReader skipExtras(WireReader in) {
         if (!hasExtras(in)) return null;
         in.u8();
         int length = in.bounded(in.remaining());
         return new WireReader(in.array(), in.skip(length), length);
+    }
+
+    static void writeOrder(InputOrder order, int count, WireWriter out) {
+        if (order.isEmpty()) return;
+        var values = new long[count];
+        Arrays.setAll(values, order::ownMillis);
+        writeLongs(values, count, out.u8(ORDER_TAG));
+        Arrays.setAll(values, order::place);
+        writeLongs(values, count, out);
+    }
+
+    /** Moves on from the extra fields to the first column. The order that it passes goes into {@code order}, unless that is null. */
+    private static void readOrder(WireReader in, int count, @Nullable InputOrder order, int first) {
+        if (in.remaining() == 0 || in.array()[in.position()] != ORDER_TAG) return;
+        in.u8();
+        if (order == null) {
+            skipLongs(in, count);
+            skipLongs(in, count);
+            return;
+        }
+        long[] ownMillis = new long[count], places = new long[count];
+        readLongs(in, ownMillis, 0, count);
+        readLongs(in, places, 0, count);
+        for (int row = 0; row < count; row++) order.set(first + row, ownMillis[row], places[row]);
+    }
+
+    private static void skipToColumns(WireReader in, int count) {
+        skipExtras(in);
+        readOrder(in, count, null, 0);
     }
 
     /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
@@ -44,7 +74,7 @@ final class BatchColumns {
             Column column = column(rows, c, chosen);
             writeNulls(column, out);
             switch (column) {
-                case LongColumn longs -> writeLongs(longs, out);
+                case LongColumn longs -> writeLongs(longs.values(), longs.size(), out);
                 case TextColumn texts -> {
                     for (int row = 0; row < texts.size(); row++) {
                         out.text(texts.get(row));
@@ -71,6 +101,7 @@ final class BatchColumns {
     /** Columns that the batch lacks come from its extra fields, and any beyond the schema stay unread. Returns how many it lacked. */
     static int read(WireReader in, int count, Rows rows, BitSet skipped) {
         WireReader extraBytes = skipExtras(in);
+        readOrder(in, count, skipped.get(rows.schema().size()) ? null : rows.order(), rows.size());
         ExtraFields extras = null;
         int lacked = 0;
         for (int c = 0; c < rows.schema().size(); c++) {
@@ -100,7 +131,7 @@ final class BatchColumns {
     }
 
     static boolean endsWithin(WireReader in, int count, Schema schema) {
-        skipExtras(in);
+        skipToColumns(in, count);
         for (int c = 0; c < schema.size() && in.remaining() > 0; c++)
             skip(in, Column.of(schema.field(c).type()), count);
         return in.remaining() == 0;
@@ -109,24 +140,26 @@ final class BatchColumns {
     /** Passes over the first column, which has no nulls, and writes it with one value throughout. */
     static void replaceTimes(WireReader in, int count, long millis, WireWriter out) {
         int start = in.position();
-        skipExtras(in);
+        skipToColumns(in, count);
         out.raw(in.array(), start, in.position() - start);
         in.bool();
-        in.varint();
-        in.skip(count * in.u8());
+        skipLongs(in, count);
         out.bool(false).signedVarint(millis).u8(1).raw(new byte[count]);
     }
 
     private static void skip(WireReader in, Column column, int count) {
         in.skip(in.bool() ? (count + 7) / 8 : 0);
-        if (column instanceof LongColumn) {
-            in.varint();
-            in.skip(count * in.u8());
-        } else if (column instanceof NetColumn) {
+        if (column instanceof LongColumn) skipLongs(in, count);
+        else if (column instanceof NetColumn) {
             int at = in.position();
             for (int row = 0; row < count; row++) at += 5 + (12 & v6Mask(in.array()[at] & 0xff));
             in.skip(at - in.position());
         } else for (int row = 0; row < count; row++) in.skip(in.bounded(in.remaining()));
+    }
+
+    private static void skipLongs(WireReader in, int count) {
+        in.varint();
+        in.skip(count * in.u8());
     }
 
     private static void readNulls(byte[] bytes, int at, Column column, int first, int count) {
@@ -151,9 +184,7 @@ final class BatchColumns {
     }
 
     /** The least value, a width in bytes, and each value's distance from the least: a loop with no branch. */
-    private static void writeLongs(LongColumn column, WireWriter out) {
-        long[] values = column.values();
-        int count = column.size();
+    private static void writeLongs(long[] values, int count, WireWriter out) {
         long least = count == 0 ? 0 : values[0];
         long most = least;
         for (int row = 1; row < count; row++) {

@@ -34,6 +34,10 @@ final class BatchHeader {
     boolean hasRows;
     List<Long> lateWindows = List.of();
 
+    /** By the rows' positions in the request. */
+    @Nullable
+    InputOrder order;
+
     Batch.Head head(@Nullable OneOff mark, @Nullable Digest request) {
         return new Batch.Head(Objects.requireNonNull(source), from, until, last, mark, request);
     }

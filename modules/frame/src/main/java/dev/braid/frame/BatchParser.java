@@ -222,6 +222,11 @@ public final class BatchParser {
                             ? JsonSyntax.problem(syntax)
                             : "not valid JSON: " + e.getMessage());
         }
+        if (header.order instanceof InputOrder order)
+            for (int row = 0, position = -1; row < rows.size(); row++) {
+                position = sieve.nextReadable(position + 1);
+                rows.order().copy(order, position, row);
+            }
         return header;
     }
 
@@ -255,6 +260,7 @@ public final class BatchParser {
                         header.lateWindows.add(JsonValues.integer(json, json.currentToken()));
                     }
                 }
+                case InputOrder.FIELD -> header.order = readOrder(json, token);
                 default -> json.skipChildren();
             }
         } catch (MalformedException e) {
@@ -268,6 +274,20 @@ public final class BatchParser {
             String problem = rowReader.read(json, notes);
             if (problem != null) sieve.unreadable(position, problem);
         }
+    }
+
+    private InputOrder readOrder(JsonParser json, JsonToken token) throws IOException {
+        String form = "an array with [own time, place] or null for each row";
+        JsonValues.expect(token == JsonToken.START_ARRAY, form);
+        var order = new InputOrder();
+        for (int position = 0; json.nextToken() != JsonToken.END_ARRAY; position++) {
+            checkRowCount(position + 1);
+            if (json.currentToken() == JsonToken.VALUE_NULL) continue;
+            JsonValues.expect(json.currentToken() == JsonToken.START_ARRAY, form);
+            order.set(position, JsonValues.integer(json, json.nextToken()), JsonValues.integer(json, json.nextToken()));
+            JsonValues.expect(json.nextToken() == JsonToken.END_ARRAY, form);
+        }
+        return order;
     }
 
     /** A sender may have a field of its own by that name, which a node has always ignored. */

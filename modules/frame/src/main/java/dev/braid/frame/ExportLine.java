@@ -19,7 +19,9 @@ public final class ExportLine {
     private final Rows rows;
     private final ExtraFields extras;
     private final JsonGenerator json = JsonRows.generator(out);
+    private final int orders;
     private int nextRow;
+    private int nextOrder;
 
     public ExportLine(Batch batch, Schema schema, List<Long> lateWindows, OptionalLong arrived) {
         this.arrived = arrived;
@@ -27,6 +29,7 @@ public final class ExportLine {
         this.lateWindows = lateWindows;
         rows = new Rows(schema);
         batch.appendTo(rows);
+        orders = rows.order().isEmpty() ? 0 : rows.size();
         extras = batch.isRelay() ? new ExtraFields() : batch.extras();
     }
 
@@ -43,7 +46,11 @@ public final class ExportLine {
                 nextRow++;
                 if (out.size() >= bytes) break;
             }
-            if (nextRow == rows.size()) writeEnd();
+            while (nextRow == rows.size() && nextOrder < orders) {
+                writeOrder(nextOrder++);
+                if (out.size() >= bytes) break;
+            }
+            if (nextRow == rows.size() && nextOrder == orders) writeEnd();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -64,6 +71,16 @@ public final class ExportLine {
         if (batch.oneOff() != null || batch.whole().isRelay())
             json.writeStringField("saved_as", batch.whole().digest().toString());
         json.writeArrayFieldStart("rows");
+    }
+
+    private void writeOrder(int row) throws IOException {
+        if (row == 0) {
+            json.writeEndArray();
+            json.writeArrayFieldStart(InputOrder.FIELD);
+        }
+        InputOrder order = rows.order();
+        if (order.place(row) == InputOrder.NONE) json.writeNull();
+        else json.writeArray(new long[] {order.ownMillis(row), order.place(row)}, 0, 2);
     }
 
     private void writeEnd() throws IOException {

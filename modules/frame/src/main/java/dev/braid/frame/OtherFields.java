@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class OtherFields {
     private static final JsonFactory JSON = new JsonFactory();
 
+    /** No sender's field begins so, since arrays aren't kept. */
+    private static final String ORDER = "{\"\":[";
+
     private OtherFields() {}
 
     /** Of a batch that is no relay's, the fields that are no columns of this schema. Null if it was sent with none. */
@@ -40,6 +43,7 @@ public final class OtherFields {
                     return;
                 }
                 json.nextToken();
+                json.skipChildren();
             }
             column.addNull();
         } catch (IOException e) {
@@ -50,6 +54,25 @@ public final class OtherFields {
     /** A row's object, if it has one, with a further number. */
     public static String with(@Nullable String object, String name, long value) {
         return "{" + member(Map.entry(name, Long.toString(value))) + (object == null ? "}" : "," + object.substring(1));
+    }
+
+    /** A row's object, if it has one, with its {@link InputOrder}. That is counted from its {@code ts}, which takes fewer digits. */
+    public static String withOrder(@Nullable String object, Rows rows, int row) {
+        long ts = rows.longs(0).get(row);
+        return ORDER + (ts - rows.order().ownMillis(row)) + "," + (rows.order().place(row) - ts * 1000)
+                + (object == null ? "]}" : "]," + object.substring(1));
+    }
+
+    /** Gives the last of some rows the order that {@link #withOrder} put into its object, if any. */
+    public static void restoreOrder(String object, Rows rows) {
+        if (!object.startsWith(ORDER)) return;
+        int row = rows.size() - 1, comma = object.indexOf(',');
+        long ts = rows.longs(0).get(row);
+        rows.order()
+                .set(
+                        row,
+                        ts - Long.parseLong(object, ORDER.length(), comma, 10),
+                        ts * 1000 + Long.parseLong(object, comma + 1, object.indexOf(']'), 10));
     }
 
     private static String member(Map.Entry<String, String> field) {

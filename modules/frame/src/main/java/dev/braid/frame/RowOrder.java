@@ -41,7 +41,9 @@ public final class RowOrder {
         int order = 0;
         for (int index = 0; order == 0 && index < rows.schema().size(); index++)
             order = compare(rows.column(index), one, other);
-        return order;
+        return order != 0
+                ? order
+                : Long.compare(rows.order().place(one), rows.order().place(other));
     }
 
     private static int compare(Column column, int one, int other) {

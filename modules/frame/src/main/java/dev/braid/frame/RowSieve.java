@@ -42,6 +42,11 @@ final class RowSieve {
         list(position, problem);
     }
 
+    /** The first position from this one on whose row became one of the rows. */
+    int nextReadable(int position) {
+        return unread.nextClearBit(position);
+    }
+
     /** Leaves the rows that obey the rules, and returns the same object. A further call takes the request's next rows. */
     Rows keepGood(Rows rows, long from, long until) {
         return keepGood(rows, from, until, _ -> {});

@@ -4,6 +4,7 @@ package dev.braid.frame;
 public final class Rows {
     private final Schema schema;
     private final Column[] columns;
+    private final InputOrder order = new InputOrder();
 
     public Rows(Schema schema) {
         this(
@@ -40,7 +41,12 @@ public final class Rows {
         return (NetColumn) columns[index];
     }
 
+    public InputOrder order() {
+        return order;
+    }
+
     public void addFrom(Rows source, int row) {
+        order.copy(source.order, row, size());
         for (int i = 0; i < columns.length; i++) columns[i].addFrom(source.columns[i], row);
     }
 
@@ -53,9 +59,12 @@ public final class Rows {
             }
             column.truncate(rows.length);
         }
+        for (int to = 0; to < rows.length; to++) order.copy(order, rows[to], to);
+        order.truncate(rows.length);
     }
 
     public void truncate(int rows) {
         for (Column column : columns) column.truncate(rows);
+        order.truncate(rows);
     }
 }

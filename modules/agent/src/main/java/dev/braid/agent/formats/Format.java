@@ -15,6 +15,11 @@ public interface Format {
          */
         void row(List<@Nullable Object> values) throws IOException;
 
+        /** Takes a row that the agent made up, to undo one with the given time of its own and no later one. */
+        default void retraction(List<@Nullable Object> values, long undoneMillis) throws IOException {
+            row(values);
+        }
+
         /** Takes a change whose rows depend on the changes before it, so that it must be made in its turn. */
         default void change(long millis, Change change) throws IOException {
             change.make(this);

@@ -2,6 +2,7 @@ package dev.braid.agent.formats;
 
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.agent.sessions.SessionRoutes;
+import dev.braid.client.OwnTimes;
 import dev.braid.client.RowValues;
 import dev.braid.frame.Field;
 import dev.braid.frame.Net;
@@ -34,6 +35,7 @@ public final class RouteChanges {
     private final SessionRoutes sessions;
     private final boolean withPeer;
     private final Rows checked;
+    private volatile boolean keepsTimes;
 
     /** @param withPeer whether the stream has a {@code peer} column */
     public RouteChanges(SessionRoutes sessions, boolean withPeer) {
@@ -42,16 +44,24 @@ public final class RouteChanges {
         checked = new Rows(withPeer ? SCHEMA : WITHOUT_PEER);
     }
 
+    /** Says whether the rows that follow are sent with their own times. */
+    public void keepTimes(boolean keeps) {
+        keepsTimes = keeps;
+    }
+
     /**
      * Withdraws every announced route, and returns how many there were. Their path is "unknown", so that a query can tell them
-     * from changes of the routing.
+     * from changes of the routing. Each undoes just its announcement, so the route returns with any later one, or the same again.
      */
     public long withdrawAll(long millis, Format.Sink sink) throws IOException {
         long withdrawn = 0;
         for (String peer : sessions.peers())
             for (BgpRoute route : sessions.of(peer)) {
-                sink.row(row(millis, peer, route, "withdraw", null, "unknown"));
-                sessions.remove(peer, route);
+                List<@Nullable Object> row = row(millis, peer, route, "withdraw", null, "unknown");
+                long announced = sessions.timeOf(peer, route);
+                if (announced == SessionRoutes.UNTIMED) sink.row(row);
+                else sink.retraction(row, announced);
+                sessions.remove(peer, route, announced);
                 withdrawn++;
             }
         return withdrawn;
@@ -86,8 +96,9 @@ public final class RouteChanges {
         // Now, while its line is known. A replay makes the change much later.
         RowValues.append(checked, row);
         checked.truncate(0);
+        if (keepsTimes) OwnTimes.isLate(millis, System.currentTimeMillis());
         sink.change(millis, rows -> {
-            sessions.add(withPeer ? peer : ANY_PEER, remembered(route));
+            sessions.add(withPeer ? peer : ANY_PEER, remembered(route), sentTime(millis));
             rows.row(row);
         });
     }
@@ -95,7 +106,7 @@ public final class RouteChanges {
     void withdraw(long millis, String peer, BgpRoute route, Format.Sink sink) throws IOException {
         sink.change(millis, rows -> {
             rows.row(row(millis, peer, route, "withdraw", null, null));
-            sessions.remove(withPeer ? peer : ANY_PEER, remembered(route));
+            sessions.remove(withPeer ? peer : ANY_PEER, remembered(route), sentTime(millis));
         });
     }
 
@@ -105,6 +116,10 @@ public final class RouteChanges {
         sink.change(millis, rows -> {
             for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, rows);
         });
+    }
+
+    private long sentTime(long millis) {
+        return keepsTimes ? millis : SessionRoutes.UNTIMED;
     }
 
     private BgpRoute remembered(BgpRoute route) {

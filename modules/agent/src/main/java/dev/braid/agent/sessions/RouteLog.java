@@ -37,8 +37,10 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     /** Stored by ordinal. Peers are numbered in the order of their entries. */
     private enum Entry {
         PEER,
-        ANNOUNCED,
-        WITHDRAWN
+        /** Up to release 0.7, with a bit for each session and no times. */
+        ANNOUNCED_UNTIMED,
+        WITHDRAWN,
+        ANNOUNCED
     }
 
     private record Withdrawal(String peer, BgpRoute route) {}
@@ -56,7 +58,8 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     /** Those still in {@link #table}, each with its time, oldest first. */
     private final Map<Withdrawal, Long> unlogged = new LinkedHashMap<>();
 
-    private FileOutputStream out;
+    private FileOutputStream raw;
+    private BufferedOutputStream out;
     private long bytes;
     private long rewrittenBytes;
     private long syncedBytes;
@@ -68,23 +71,30 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         following = Path.of(file + ".following");
         this.nanoTime = nanoTime;
         if (Files.exists(file)) load();
-        out = rewrite();
+        raw = rewrite();
+        out = new BufferedOutputStream(raw);
     }
 
     @Override
-    public synchronized void add(String peer, BgpRoute route) throws IOException {
+    public synchronized void add(String peer, BgpRoute route, long millis) throws IOException {
         unlogged.remove(new Withdrawal(peer, route));
-        if (table.has(peer, route)) return;
+        if (table.timeOf(peer, route) >= millis) return;
         int known = table.peers.size();
-        table.add(peer, route);
+        table.add(peer, route, millis);
         if (table.peers.size() > known) write(out, peerEntry(peer));
-        log(Entry.ANNOUNCED, peer, route);
+        write(out, announcedEntry(route, RouteTable.announcement(table.number(peer), millis)));
         hasUnsyncedRoutes = true;
     }
 
     @Override
-    public synchronized void remove(String peer, BgpRoute route) {
-        if (table.has(peer, route)) unlogged.putIfAbsent(new Withdrawal(peer, route), nanoTime.getAsLong());
+    public synchronized void remove(String peer, BgpRoute route, long millis) {
+        if (table.isWithdrawnBy(peer, route, millis))
+            unlogged.putIfAbsent(new Withdrawal(peer, route), nanoTime.getAsLong());
+    }
+
+    @Override
+    public synchronized long timeOf(String peer, BgpRoute route) {
+        return unlogged.containsKey(new Withdrawal(peer, route)) ? NEVER : table.timeOf(peer, route);
     }
 
     @Override
@@ -114,13 +124,14 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         if (Files.deleteIfExists(following)) syncNames();
     }
 
-    /** Comes before the rows of new routes are sent. Without any, it doesn't wait for a rewrite. */
+    /** Comes before the rows of new announcements are sent. Without any, it doesn't wait for a rewrite. */
     public void syncRoutes() throws IOException {
         if (hasUnsyncedRoutes) sync();
     }
 
     private synchronized void sync() throws IOException {
-        if (bytes > syncedBytes) out.getFD().sync();
+        out.flush();
+        if (bytes > syncedBytes) raw.getFD().sync();
         syncedBytes = bytes;
         hasUnsyncedRoutes = false;
     }
@@ -141,7 +152,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
 
     @Override
     public synchronized void close() throws IOException {
-        try (var _ = out) {
+        try (var _ = raw) {
             sync();
         }
     }
@@ -151,32 +162,37 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         for (var oldest = unlogged.entrySet().iterator(); oldest.hasNext(); oldest.remove()) {
             Map.Entry<Withdrawal, Long> next = oldest.next();
             if (now - next.getValue() < ageNanos) break;
-            table.remove(next.getKey().peer(), next.getKey().route());
-            log(Entry.WITHDRAWN, next.getKey().peer(), next.getKey().route());
+            table.remove(next.getKey().peer(), next.getKey().route(), UNTIMED);
+            logWithdrawal(next.getKey());
         }
         sync();
         if (bytes > 2 * rewrittenBytes + SLACK_BYTES) {
             out.close();
-            out = rewrite();
+            raw = rewrite();
+            out = new BufferedOutputStream(raw);
         }
     }
 
-    private void log(Entry entry, String peer, BgpRoute route) throws IOException {
+    private void logWithdrawal(Withdrawal withdrawal) throws IOException {
         var session = new BitSet();
-        session.set(table.number(peer));
-        write(out, routeEntry(entry, route, session));
+        session.set(table.number(withdrawal.peer()));
+        write(
+                out,
+                routeEntry(Entry.WITHDRAWN, withdrawal.route())
+                        .bytes(session.toByteArray())
+                        .toBytes());
     }
 
     private FileOutputStream rewrite() throws IOException {
         Path draft = Path.of(file + ".new");
         bytes = 0;
-        try (var raw = new FileOutputStream(draft.toFile())) {
-            var buffered = new BufferedOutputStream(raw);
+        try (var written = new FileOutputStream(draft.toFile())) {
+            var buffered = new BufferedOutputStream(written);
             for (String peer : table.peers) write(buffered, peerEntry(peer));
             for (var each : table.announcers.entrySet())
-                write(buffered, routeEntry(Entry.ANNOUNCED, each.getKey(), each.getValue()));
+                write(buffered, announcedEntry(each.getKey(), each.getValue()));
             buffered.flush();
-            raw.getFD().sync();
+            written.getFD().sync();
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         syncNames();
@@ -188,16 +204,20 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         return new WireWriter().u8(Entry.PEER.ordinal()).text(peer).toBytes();
     }
 
-    private static byte[] routeEntry(Entry entry, BgpRoute route, BitSet sessions) {
+    private static byte[] announcedEntry(BgpRoute route, long... announcements) {
+        WireWriter entry = routeEntry(Entry.ANNOUNCED, route);
+        for (long announcement : announcements) entry.i64(announcement);
+        return entry.toBytes();
+    }
+
+    private static WireWriter routeEntry(Entry entry, BgpRoute route) {
         Net prefix = route.prefix();
         return new WireWriter()
                 .u8(entry.ordinal())
                 .i64(prefix.high())
                 .varint(prefix.low())
                 .varint(prefix.shape())
-                .text(route.pathId())
-                .bytes(sessions.toByteArray())
-                .toBytes();
+                .text(route.pathId());
     }
 
     private void write(OutputStream to, byte[] entry) throws IOException {
@@ -231,9 +251,17 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
             return;
         }
         var route = new BgpRoute(new Net(in.i64(), in.varint(), (int) in.varint()), in.text());
+        if (entry == Entry.ANNOUNCED) {
+            while (in.remaining() > 0) {
+                long announcement = in.i64();
+                table.add(
+                        table.peers.get(RouteTable.sessionOf(announcement)), route, RouteTable.millisOf(announcement));
+            }
+            return;
+        }
         for (int session : BitSet.valueOf(in.bytes()).stream().toArray())
-            if (entry == Entry.ANNOUNCED) table.add(table.peers.get(session), route);
-            else table.remove(table.peers.get(session), route);
+            if (entry == Entry.ANNOUNCED_UNTIMED) table.add(table.peers.get(session), route, UNTIMED);
+            else table.remove(table.peers.get(session), route, UNTIMED);
     }
 
     private static int checksum(byte[] entry) {

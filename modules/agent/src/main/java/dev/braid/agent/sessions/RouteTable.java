@@ -1,14 +1,19 @@
 package dev.braid.agent.sessions;
 
+import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Keeps a bit for each session and route, so that memory follows the number of prefixes and hardly that of peers. */
+/** Keeps each prefix once, and one long for each session that announces it. */
 public final class RouteTable implements SessionRoutes {
+    private static final int TIME_BITS = Long.bitCount(UNTIMED);
+    private static final int MOST_SESSIONS = 1 << (Long.SIZE - 1 - TIME_BITS);
+    private static final long[] NONE = {};
+
     private static final class Session {
         final int number;
         int routes;
@@ -21,31 +26,70 @@ public final class RouteTable implements SessionRoutes {
     /** In the order of their numbers. */
     final List<String> peers = new ArrayList<>();
 
-    final Map<BgpRoute, BitSet> announcers = new LinkedHashMap<>();
+    /** For each route its {@linkplain #announcement announcements}, ascending. */
+    final Map<BgpRoute, long[]> announcers = new LinkedHashMap<>();
+
     private final Map<String, Session> sessions = new HashMap<>();
 
-    @Override
-    public void add(String peer, BgpRoute route) {
-        if (has(peer, route)) return;
-        Session session = session(peer);
-        session.routes++;
-        announcers.computeIfAbsent(route, _ -> new BitSet()).set(session.number);
+    static long announcement(int session, long millis) {
+        return (long) session << TIME_BITS | millis;
+    }
+
+    static int sessionOf(long announcement) {
+        return (int) (announcement >> TIME_BITS);
+    }
+
+    static long millisOf(long announcement) {
+        return announcement & UNTIMED;
     }
 
     @Override
-    public void remove(String peer, BgpRoute route) {
-        if (!has(peer, route) || !(announcers.get(route) instanceof BitSet bits)) return;
+    public void add(String peer, BgpRoute route, long millis) {
         Session session = session(peer);
+        long[] known = announcers.getOrDefault(route, NONE);
+        int at = find(known, session);
+        if (at >= 0) {
+            known[at] = Math.max(known[at], announcement(session.number, millis));
+            return;
+        }
+        long[] more = Arrays.copyOf(known, known.length + 1);
+        System.arraycopy(known, ~at, more, ~at + 1, known.length - ~at);
+        more[~at] = announcement(session.number, millis);
+        announcers.put(route, more);
+        session.routes++;
+    }
+
+    @Override
+    public void remove(String peer, BgpRoute route, long millis) {
+        if (!isWithdrawnBy(peer, route, millis)) return;
+        Session session = session(peer);
+        long[] known = announcers.getOrDefault(route, NONE);
+        int at = find(known, session);
+        long[] fewer = Arrays.copyOf(known, known.length - 1);
+        System.arraycopy(known, at + 1, fewer, at, fewer.length - at);
+        if (fewer.length == 0) announcers.remove(route);
+        else announcers.put(route, fewer);
         session.routes--;
-        bits.clear(session.number);
-        if (bits.isEmpty()) announcers.remove(route);
+    }
+
+    boolean isWithdrawnBy(String peer, BgpRoute route, long millis) {
+        long announced = timeOf(peer, route);
+        return announced != NEVER && (announced <= millis || announced == UNTIMED);
+    }
+
+    @Override
+    public long timeOf(String peer, BgpRoute route) {
+        if (!(sessions.get(peer) instanceof Session session)) return NEVER;
+        long[] known = announcers.getOrDefault(route, NONE);
+        int at = find(known, session);
+        return at < 0 ? NEVER : millisOf(known[at]);
     }
 
     @Override
     public List<BgpRoute> of(String peer) {
         if (!(sessions.get(peer) instanceof Session session) || session.routes == 0) return List.of();
         return announcers.entrySet().stream()
-                .filter(entry -> entry.getValue().get(session.number))
+                .filter(entry -> find(entry.getValue(), session) >= 0)
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -55,18 +99,23 @@ public final class RouteTable implements SessionRoutes {
         return List.copyOf(peers);
     }
 
-    boolean has(String peer, BgpRoute route) {
-        return sessions.get(peer) instanceof Session session
-                && announcers.get(route) instanceof BitSet bits
-                && bits.get(session.number);
-    }
-
     int number(String peer) {
         return session(peer).number;
     }
 
+    /** The place of a session's announcement, or else the complement of where it would go. */
+    private static int find(long[] announcements, Session session) {
+        int at = Arrays.binarySearch(announcements, announcement(session.number, 0));
+        return at < 0 && ~at < announcements.length && sessionOf(announcements[~at]) == session.number ? ~at : at;
+    }
+
     private Session session(String peer) {
-        if (!sessions.containsKey(peer)) peers.add(peer);
-        return sessions.computeIfAbsent(peer, _ -> new Session(sessions.size()));
+        if (sessions.get(peer) instanceof Session known) return known;
+        if (peers.size() == MOST_SESSIONS)
+            throw new MalformedException("the input has had over " + MOST_SESSIONS + " sessions");
+        var session = new Session(peers.size());
+        peers.add(peer);
+        sessions.put(peer, session);
+        return session;
     }
 }

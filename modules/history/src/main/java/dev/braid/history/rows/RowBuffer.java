@@ -2,6 +2,7 @@ package dev.braid.history.rows;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
+import dev.braid.frame.InputOrder;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
@@ -99,6 +100,7 @@ final class RowBuffer {
 
     void clear() {
         stored.truncate(0);
+        own.truncate(0);
         batchBytes = 0;
     }
 
@@ -119,11 +121,21 @@ final class RowBuffer {
         otherFields.addNulls(own.size() - otherFields.size());
         for (int c = 1; c < own.schema().size(); c++)
             if (own.schema().field(c).type().equals(Type.TIMESTAMP)) setFarTimesAside(c, first);
+        setOrderAside(first);
         arrivals.extend(count);
         Arrays.fill(sources.values(), first, first + count, batch.source());
         long bytes = (long) batch.size() * count / Math.max(1, batch.rowCount());
         batchBytes += bytes;
         return bytes;
+    }
+
+    private void setOrderAside(int first) {
+        for (int row = first; row < own.size(); row++) {
+            if (own.order().place(row) == InputOrder.NONE) continue;
+            otherFields.values()[row] =
+                    OtherFields.withOrder(otherFields.isNull(row) ? null : otherFields.get(row), own, row);
+            otherFields.nulls()[row] = false;
+        }
     }
 
     /** One such time would fail every read of its row group. Questions get null for it, and replays find it among the other fields. */

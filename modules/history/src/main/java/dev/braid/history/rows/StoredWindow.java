@@ -99,6 +99,7 @@ final class StoredWindow {
             else if (!hasOthers) to.column(c).addNull();
             else OtherFields.appendValue(stored.texts(storedColumns + 1).get(row), stream.field(c), to.column(c));
         }
+        if (hasOthers) OtherFields.restoreOrder(stored.texts(storedColumns + 1).get(row), to);
     }
 
     private static boolean has(Span span, long one) {

@@ -25,12 +25,21 @@ final class Extreme extends Accumulator {
 
     private final Vector candidates = Vector.of(Type.BIGINT);
 
+    /** Whether it is a greatest time, which keeps its row's input order for a LATEST. */
+    private final boolean keepsOrder;
+
+    /** For each group, that order. It has no room until a row brings one. */
+    private final Vector orders = Vector.of(Type.TIMESTAMP);
+
+    private int groupsWithRoom;
+
     /** If {@code masked}, each input is followed by a condition, and counts only where that is true. */
     Extreme(Type type, boolean greatest, boolean masked, Slots best) {
         this.best = best;
         place = best.claim();
         this.masked = masked;
         fetched = Vector.of(type);
+        keepsOrder = greatest && type.equals(Type.TIMESTAMP);
         flip = greatest ? 0 : -1;
         negativeFlip = type.kind() == Type.Kind.DOUBLE ? Long.MAX_VALUE : 0;
     }
@@ -43,12 +52,15 @@ final class Extreme extends Accumulator {
     @Override
     void grow(int groups) {
         best.grow(groups);
+        groupsWithRoom = Math.max(groupsWithRoom, groups);
+        if (orders.hasOrder()) orders.reserve(groups);
     }
 
     @Override
     void clear(int groups) {
         best.clear(place, groups);
         hadLeast.clear();
+        orders.dropOrder();
     }
 
     @Override
@@ -58,6 +70,10 @@ final class Extreme extends Accumulator {
 
     @Override
     void addToFirst(int[] zeros, Chunk rows, int at) {
+        if (followsOrder(rows.column(at))) {
+            add(zeros, rows, at);
+            return;
+        }
         if (best.words[place] != 0 && !hasBetter(rows.column(at), mask(rows, at), rows.size())) return;
         long[] given = candidates(zeros, rows.column(at), mask(rows, at), rows.size());
         best.words[place] = Math.max(best.words[place] ^ Long.MIN_VALUE, greatest(given, rows.size())) ^ Long.MIN_VALUE;
@@ -76,10 +92,36 @@ final class Extreme extends Accumulator {
         long[] given = candidates(groups, column, mask, count);
         long[] kept = best.words;
         int step = best.stride, own = place;
+        if (followsOrder(column)) addWithOrder(groups, column, given, count);
         for (int i = 0; i < count; i++) {
             int at = groups[i] * step + own;
             kept[at] = Math.max(kept[at] ^ Long.MIN_VALUE, given[i]) ^ Long.MIN_VALUE;
         }
+    }
+
+    private boolean followsOrder(Vector column) {
+        return keepsOrder && (column.hasOrder() || orders.hasOrder());
+    }
+
+    /** Of the rows with the greatest time, the last in its input counts. */
+    private void addWithOrder(int[] groups, Vector column, long[] given, int count) {
+        orders.reserve(groupsWithRoom);
+        long[] ownTimes = orders.writableOrder(Vector.OWN_TIME), places = orders.writableOrder(Vector.PLACE);
+        for (int i = 0; i < count; i++) {
+            int group = groups[i], at = group * best.stride + place;
+            long held = best.words[at] ^ Long.MIN_VALUE;
+            if (given[i] == Long.MIN_VALUE || given[i] < held) continue;
+            orders.values()[group] = held;
+            if (given[i] == held && Order.compareInInput(column, i, orders, group) <= 0) continue;
+            best.words[at] = given[i] ^ Long.MIN_VALUE;
+            ownTimes[group] = column.order(Vector.OWN_TIME)[i];
+            places[group] = column.place(i);
+        }
+    }
+
+    @Override
+    long extraBytes() {
+        return orders.hasOrder() ? (1L + Vector.ORDER_LANES) * Long.BYTES * groupsWithRoom : 0;
     }
 
     private long[] candidates(int[] groups, Vector column, long[] mask, int count) {
@@ -129,6 +171,9 @@ final class Extreme extends Accumulator {
         if (contains(values, 0, count)) markNulls(groups, count);
         for (int i = 0; i < count; i++) values[i] = ordered(values[i] ^ Long.MIN_VALUE ^ flip);
         fetched.zeroNulls(count);
+        if (orders.hasOrder())
+            for (int lane = 0; lane < Vector.ORDER_LANES; lane++)
+                Vector.gather(orders.order(lane), groups, count, fetched.writableOrder(lane));
     }
 
     private void markNulls(int[] groups, int count) {

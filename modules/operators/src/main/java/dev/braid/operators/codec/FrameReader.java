@@ -153,7 +153,7 @@ public final class FrameReader {
             boolean isForetold = residuals.readRows(states, in);
             for (int c : residuals.forecast.order())
                 if (isForetold && residuals.forecast.dependsOnRows(c)) {
-                    readNulls(block[c].reset(count), count);
+                    readMarks(block[c].reset(count), count);
                     residuals.read(c, states, in);
                     check(block[c], count);
                 } else if (!isForetold || c != residuals.forecast.rowsColumn())
@@ -164,16 +164,23 @@ public final class FrameReader {
         private Vector read(int c, int count, long @Nullable [] groupRows) {
             Vector column = columns[c].reset(count);
             if (column.isTally()) return readTally(c, count, groupRows);
-            readNulls(column, count);
+            readMarks(column, count);
             for (int lane = 0; lane < column.laneCount(); lane++) coder().read(in, count, column.lane(lane));
             check(column, count);
             return column.isText() ? readTexts(c, count) : column;
         }
 
-        private void readNulls(Vector column, int count) {
-            if (!in.bool()) return;
-            coder().read(in, count, column.writableNulls());
-            checkBelow(column.nulls(), count, 2);
+        private void readMarks(Vector column, int count) {
+            int marks = in.u8();
+            if (marks > FrameWriter.WITH_NULLS + (column.type().equals(Type.TIMESTAMP) ? FrameWriter.WITH_ORDER : 0))
+                throw new MalformedException("a frame has a column with unknown lanes");
+            if ((marks & FrameWriter.WITH_NULLS) != 0) {
+                coder().read(in, count, column.writableNulls());
+                checkBelow(column.nulls(), count, 2);
+            }
+            if ((marks & FrameWriter.WITH_ORDER) != 0)
+                for (int lane = 0; lane < Vector.ORDER_LANES; lane++)
+                    coder().read(in, count, column.writableOrder(lane));
         }
 
         private Vector readTexts(int c, int count) {

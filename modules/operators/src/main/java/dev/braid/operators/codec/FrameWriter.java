@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class FrameWriter implements Sink {
     static final int HEADER_BYTES = 2;
 
+    /** The bits of a column's first byte, which say what lanes come before its values. */
+    static final int WITH_NULLS = 1, WITH_ORDER = 2;
+
     private final Coding coding;
     private final LaneCoder coder;
     private final @Nullable Aggregation aggregation;
@@ -75,7 +78,7 @@ public final class FrameWriter implements Sink {
         boolean isForetold = residuals.writeRows(states, out);
         for (int c : residuals.forecast.order())
             if (isForetold && residuals.forecast.dependsOnRows(c)) {
-                writeNulls(states.column(c), count);
+                writeMarks(states.column(c), count);
                 residuals.write(c, states, out);
             } else if (!isForetold || c != residuals.forecast.rowsColumn())
                 write(states.column(c), count, residuals.rows());
@@ -121,7 +124,7 @@ public final class FrameWriter implements Sink {
     }
 
     private void writePlain(Vector column, int count) {
-        writeNulls(column, count);
+        writeMarks(column, count);
         for (int lane = 0; lane < column.laneCount(); lane++) coder.write(column.lane(lane), count, out);
         if (!column.isText()) return;
         var dictionary = new Dictionary();
@@ -131,11 +134,13 @@ public final class FrameWriter implements Sink {
         if (dictionary.size() > 1) coder.write(numbers, count, out);
     }
 
-    private void writeNulls(Vector column, int count) {
+    private void writeMarks(Vector column, int count) {
         long[] nulls = column.nulls();
         boolean anyNull = Vector.anyBits(nulls, count) != 0;
-        out.bool(anyNull);
+        boolean anyOrder = Vector.anyBits(column.order(Vector.PLACE), count) != 0;
+        out.u8((anyNull ? WITH_NULLS : 0) | (anyOrder ? WITH_ORDER : 0));
         if (anyNull) coder.write(nulls, count, out);
+        if (anyOrder) for (int lane = 0; lane < Vector.ORDER_LANES; lane++) coder.write(column.order(lane), count, out);
     }
 
     /** Each row's number of entries, then all the entries in full blocks. If there are as many as groups, each likely weighs its group's rows. */

@@ -2,6 +2,7 @@ package dev.braid.operators.node;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
+import dev.braid.frame.InputOrder;
 import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
 import dev.braid.frame.Rows;
@@ -55,6 +56,7 @@ public final class ScanNode extends OperatorNode {
         columns[schema.size() + 2] = Vector.constant(Type.VARCHAR, context.region);
         unread.set(0, schema.size());
         unread.andNot(needed);
+        unread.set(schema.size(), !context.feedsLatest || !needed.get(0));
         unreadButTime = (BitSet) unread.clone();
         unreadButTime.clear(0);
     }
@@ -144,11 +146,20 @@ public final class ScanNode extends OperatorNode {
         if (kept == 0) return;
         for (int c = 0; c < schema.size(); c++)
             if (!columns[c].isConstant()) copy(decoded.column(c), from, count, columns[c].reset(count));
+        if (!unread.get(schema.size())) copyOrder(decoded.order(), from, count);
         Vector source = columns[schema.size()];
         if (!source.isConstant())
             System.arraycopy(rowSources, from, source.reset(count).texts(), 0, count);
         var chunk = new Chunk(columns, count);
         emit(kept == count ? chunk : selector.select(chunk, inside, kept));
+    }
+
+    private void copyOrder(InputOrder order, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            if (order.place(from + i) == InputOrder.NONE) continue;
+            columns[0].writableOrder(Vector.OWN_TIME)[i] = order.ownMillis(from + i);
+            columns[0].writableOrder(Vector.PLACE)[i] = order.place(from + i);
+        }
     }
 
     /** Lists them in {@link #inside}. */

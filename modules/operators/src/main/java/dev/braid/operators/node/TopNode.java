@@ -115,8 +115,10 @@ public final class TopNode extends OperatorNode {
         Chunk kept = rows.rows();
         int possible = listPossible(chunk, kept);
         int count = 0;
+        // Equal rows may still differ in their input order, by which sorting decides.
+        int losing = chunk.hasOrder() ? 1 : 0;
         for (int i = 0; i < possible; i++)
-            if (Order.compareRows(totalOrder, chunk, chosen[i], kept, keptByPruning - 1) < 0)
+            if (Order.compareRows(totalOrder, chunk, chosen[i], kept, keptByPruning - 1) < losing)
                 chosen[count++] = chosen[i];
         return selector.select(chunk, chosen, count);
     }

@@ -13,6 +13,9 @@ public final class WindowContext implements RunContext {
     public long window;
     public List<Batch> batches = List.of();
 
+    /** Whether the batches' rows can reach a LATEST, and so must bring their input order. */
+    public boolean feedsLatest;
+
     private Runnable measure = () -> {};
     private long textBytes;
     private long measuredTextBytes;

@@ -31,6 +31,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.scan.ScannedGroups;
 import dev.braid.operators.scan.Use;
@@ -237,6 +238,13 @@ public final class InterpretedQuery implements CompiledQuery {
         FrameOutput late =
                 plan.stages().get(stage).scope() == Stage.Scope.SITE ? null : builder.lateOutput(index, coding);
         return new Pipeline(context, builder, List.of(output), it, coding).passingLateRows(late);
+    }
+
+    boolean feedsLatest(int siteStage) {
+        return StageTable.all(plan).stream()
+                .filter(table -> !table.isOfPanes())
+                .anyMatch(table -> StageTable.sources(plan, table.stage(), table.operator())
+                        .contains(plan.stages().get(siteStage)));
     }
 
     private synchronized LatePaths latePaths() {

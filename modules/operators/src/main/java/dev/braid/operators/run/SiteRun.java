@@ -3,11 +3,13 @@ package dev.braid.operators.run;
 import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
 import dev.braid.operators.OpenWindow;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.node.WindowContext;
+import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.scan.SharedScan;
@@ -45,8 +47,18 @@ public final class SiteRun implements SiteRunner {
         this.region = region;
         this.site = site;
         context = new WindowContext(region, site);
-        uses = query.coding == Coding.DENSE ? Use.allOf(operators()) : Map.of();
+        context.feedsLatest = query.feedsLatest(stage);
+        // A shared scan drops the rows' input order.
+        boolean needsOrder = context.feedsLatest && operators().stream().anyMatch(SiteRun::takesGreatestTime);
+        uses = query.coding == Coding.DENSE && !needsOrder ? Use.allOf(operators()) : Map.of();
         idle();
+    }
+
+    private static boolean takesGreatestTime(Operator operator) {
+        return operator instanceof Operator.Aggregate aggregate
+                && aggregate.calls().stream()
+                        .anyMatch(call -> call.kind() == AggregateCall.Kind.MAX
+                                && call.type().equals(Type.TIMESTAMP));
     }
 
     public static Supplier<SharedScan> sharedScans(List<? extends SiteRunner> runners) {

@@ -40,7 +40,7 @@ public final class DerivedTable extends TableNode {
             int[] outputColumns,
             List<OperatorNode> steps,
             RunContext scope) {
-        super(types);
+        super(types, -1);
         this.steps = steps;
         sources = new OperatorNode[] {source};
         inputGroups = source.watch(inputColumns);

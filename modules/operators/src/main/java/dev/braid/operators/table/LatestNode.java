@@ -80,7 +80,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, RunContext scope) {
-        super(shape.types());
+        super(shape.types(), timeColumn(shape, latest));
         this.shape = shape;
         this.scope = scope;
         keys = new KeyTable(Shape.pick(shape.types(), latest.keys()));
@@ -88,6 +88,13 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         order = Order.total(latest.order(), shape.types().size());
         Expr never = new Expr.Literal("false", Type.BOOLEAN);
         deleted = new Evaluator(List.of(latest.deleted() == null ? never : latest.deleted()), scope);
+    }
+
+    /** The column by which the newest row wins, or -1 if the table goes by something else. */
+    private static int timeColumn(Shape shape, Operator.Latest latest) {
+        if (latest.order().isEmpty()) return -1;
+        SortKey first = latest.order().getFirst();
+        return first.descending() && shape.types().get(first.column()).equals(Type.TIMESTAMP) ? first.column() : -1;
     }
 
     @Override
@@ -320,8 +327,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
             if (slots[slot] == 0) {
                 chosen[count++] = row;
                 slots[slot] = (short) count;
-            } else if (Order.compareRows(order, chunk, row, chunk, chosen[slots[slot] - 1]) < 0)
-                chosen[slots[slot] - 1] = row;
+            } else if (beats(order, chunk, row, chunk, chosen[slots[slot] - 1])) chosen[slots[slot] - 1] = row;
         }
         return count;
     }
@@ -336,11 +342,21 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         List<SortKey> deciding = contest == Contest.ONLY_IF_NEWER ? order.subList(0, 1) : order;
         for (int i = 0, rival = 0; i < count; i++) {
             int id = ids[chosen[i]];
-            if (!known.get(id)
-                    || Order.compareRows(justArrived.get(id) ? order : deciding, chunk, chosen[i], held, rival++) < 0)
+            if (!known.get(id) || beats(justArrived.get(id) ? order : deciding, chunk, chosen[i], held, rival++))
                 chosen[kept++] = chosen[i];
         }
         return kept;
+    }
+
+    /** A sender may have moved a row to another time, so the order that it had in its input comes before its columns. */
+    private boolean beats(List<SortKey> columns, Chunk chunk, int row, Chunk rivals, int rival) {
+        if (orderedColumn >= 0) {
+            Vector time = chunk.column(orderedColumn), rivalsTime = rivals.column(orderedColumn);
+            int inInput =
+                    time.hasOrder() || rivalsTime.hasOrder() ? Order.compareInInput(time, row, rivalsTime, rival) : 0;
+            if (inInput != 0) return inInput > 0;
+        }
+        return Order.compareRows(columns, chunk, row, rivals, rival) < 0;
     }
 
     private Consumer<StateWriter> frozen(BitSet numbers) {

@@ -22,14 +22,18 @@ public abstract sealed class TableNode extends OperatorNode permits LatestNode, 
 
     final BitSet live = new BitSet();
 
+    /** The column whose input order it keeps for itself, or -1. */
+    final int orderedColumn;
+
     private final List<Type> types;
     private final List<RowIndex> indexes = new ArrayList<>();
     private final List<RowIndex> sharedIndexes = new ArrayList<>();
     private long liveWeight;
 
-    TableNode(List<Type> types) {
+    TableNode(List<Type> types, int orderedColumn) {
         this.types = types;
-        rows = new PackedRows(types);
+        this.orderedColumn = orderedColumn;
+        rows = new PackedRows(types, orderedColumn);
     }
 
     /** Only while it is empty. The lookup's keys are in the order of the columns. */
@@ -38,13 +42,18 @@ public abstract sealed class TableNode extends OperatorNode permits LatestNode, 
     }
 
     public final Chunk fetch(int[] ids, int count) {
-        return rows.fetch(ids, count);
+        return withoutOrder(rows.fetch(ids, count));
+    }
+
+    private Chunk withoutOrder(Chunk fetched) {
+        if (orderedColumn >= 0) fetched.column(orderedColumn).dropOrder();
+        return fetched;
     }
 
     @Override
     public void finish() {
         checkSize();
-        if (hasConsumers()) rows.send(live, this::emit);
+        if (hasConsumers()) rows.send(live, chunk -> emit(withoutOrder(chunk)));
     }
 
     @Override
@@ -107,7 +116,7 @@ public abstract sealed class TableNode extends OperatorNode permits LatestNode, 
 
     /** Between two windows, empties it for {@code refill} to store and show the same live rows again. That counts as no change. */
     final void renumber(Runnable refill) {
-        rows = new PackedRows(types);
+        rows = new PackedRows(types, orderedColumn);
         live.clear();
         liveWeight = 0;
         indexes.forEach(RowIndex::clear);

@@ -54,6 +54,11 @@ public record Chunk(Vector[] columns, int size) {
         return new Chunk(all, size);
     }
 
+    public boolean hasOrder() {
+        for (Vector column : columns) if (column.hasOrder()) return true;
+        return false;
+    }
+
     public long characters() {
         long total = 0;
         for (Vector column : columns) if (column.isText()) total += column.weight(0, size) - (long) Long.BYTES * size;

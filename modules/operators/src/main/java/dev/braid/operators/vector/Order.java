@@ -32,6 +32,12 @@ public final class Order {
         return 0;
     }
 
+    /** Which of two times' rows came first: the one with the earlier own time, and then the one with the earlier place in its input. */
+    public static int compareInInput(Vector a, int aRow, Vector b, int bRow) {
+        int times = Long.compare(a.ownTime(aRow), b.ownTime(bRow));
+        return times != 0 ? times : Long.compare(a.place(aRow), b.place(bRow));
+    }
+
     /** Whether each row comes after the one before, in the {@linkplain #total total order} of all its columns. */
     public static boolean ascends(Chunk rows) {
         // For each pair of neighbours, the sign of the first difference.

@@ -14,14 +14,17 @@ public final class PackedRows {
     private static final long SLACK_BYTES = 1 << 18;
 
     private final List<Type> types;
+    private final int orderedColumn;
     private Packer packer;
     private long[][] stored = new long[1][0];
     private int size;
     private long tidyDictionaryBytes;
 
-    public PackedRows(List<Type> types) {
+    /** @param orderedColumn the one whose input order is kept too, or -1 */
+    public PackedRows(List<Type> types, int orderedColumn) {
         this.types = types;
-        packer = new Packer(types);
+        this.orderedColumn = orderedColumn;
+        packer = new Packer(types, orderedColumn);
         for (int c = 0; c < types.size(); c++)
             if (types.get(c).equals(Type.TIMESTAMP)) packer.reserveBits(c, TIME_BITS);
     }
@@ -73,7 +76,7 @@ public final class PackedRows {
     /** Lets go of the texts of overwritten rows, if they may have become a good part of its size. */
     public void tidy() {
         if (packer.dictionaryBytes() <= 2 * tidyDictionaryBytes + wordBytes() / 2 + SLACK_BYTES) return;
-        var fresh = new PackedRows(types);
+        var fresh = new PackedRows(types, orderedColumn);
         var ids = new int[Chunk.ROWS];
         for (int from = 0; from < size; from += Chunk.ROWS) {
             int count = Math.min(Chunk.ROWS, size - from);

@@ -18,6 +18,9 @@ final class Packer {
     /** For each column, where its lanes start: its nulls, then its values or the numbers of its texts. */
     private final int[] firstLanes;
 
+    /** The column whose input order it keeps, in its last lanes, or -1. */
+    private final int orderedColumn;
+
     private final long[][] lanes;
     private final long[][] textNumbers;
     private final long[] reservedBits;
@@ -27,7 +30,12 @@ final class Packer {
     private int wideClears;
 
     Packer(List<Type> types) {
+        this(types, -1);
+    }
+
+    Packer(List<Type> types, int orderedColumn) {
         this.types = types;
+        this.orderedColumn = orderedColumn;
         fetched = Chunk.blankColumns(types);
         dictionaries = new Dictionary[fetched.length];
         soleTexts = new Vector[fetched.length];
@@ -40,6 +48,7 @@ final class Packer {
             firstLanes[c] = laneCount;
             laneCount += 1 + Math.max(1, fetched[c].laneCount());
         }
+        if (orderedColumn >= 0) laneCount += Vector.ORDER_LANES;
         lanes = new long[laneCount][];
         reservedBits = new long[laneCount];
         layout = new KeyLayout(new long[laneCount], reservedBits);
@@ -47,7 +56,7 @@ final class Packer {
 
     /** One that can unpack what this one has packed so far, on another thread. */
     Packer reader() {
-        var reader = new Packer(types);
+        var reader = new Packer(types, orderedColumn);
         reader.layout = layout;
         for (int c = 0; c < dictionaries.length; c++) reader.dictionaries[c] = dictionaries[c].reader();
         return reader;
@@ -165,11 +174,21 @@ final class Packer {
             if (column.isText()) lanes[lane] = dictionaries[c].number(column, rows.size(), adding, textNumbers[c]);
             for (int i = 0; i < column.laneCount(); i++) lanes[lane + i] = column.lane(i);
         }
+        if (orderedColumn >= 0)
+            for (int i = 0; i < Vector.ORDER_LANES; i++)
+                lanes[orderLane(i)] = rows.column(orderedColumn).order(i);
+    }
+
+    private int orderLane(int index) {
+        return lanes.length - Vector.ORDER_LANES + index;
     }
 
     private Chunk unpack(int count) {
         var columns = new Vector[fetched.length];
         for (int c = 0; c < columns.length; c++) columns[c] = unpack(c, count);
+        if (orderedColumn >= 0 && !layout.isAlwaysZero(orderLane(Vector.PLACE)))
+            for (int i = 0; i < Vector.ORDER_LANES; i++)
+                layout.unpack(orderLane(i), words, count, columns[orderedColumn].writableOrder(i));
         return new Chunk(columns, count);
     }
 

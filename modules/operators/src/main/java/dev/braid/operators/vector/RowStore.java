@@ -39,7 +39,8 @@ public final class RowStore {
 
     /** About how much heap it takes. */
     public long bytes() {
-        return weight + rows().textOverhead(size);
+        long orderBytes = rows().hasOrder() ? (long) Vector.ORDER_LANES * Long.BYTES * size : 0;
+        return weight + rows().textOverhead(size) + orderBytes;
     }
 
     /** Makes room for this many rows. */

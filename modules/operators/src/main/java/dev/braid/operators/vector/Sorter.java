@@ -23,7 +23,9 @@ public final class Sorter {
         TEXT,
         FAMILY,
         HIGH,
-        LOW
+        LOW,
+        OWN_TIME,
+        PLACE
     }
 
     private record Word(Vector column, Part part, boolean reversed) {}
@@ -43,6 +45,10 @@ public final class Sorter {
             if (column.hasNulls()) plan.add(new Word(column, Part.NULLS, key.nullsFirst()));
             for (Part part : parts(column.type())) plan.add(new Word(column, part, key.descending()));
         }
+        // Replicas must agree even on rows that differ in nothing else.
+        for (Vector column : rows.columns())
+            if (column.hasOrder())
+                plan.addAll(List.of(new Word(column, Part.OWN_TIME, true), new Word(column, Part.PLACE, true)));
     }
 
     /** The row numbers, in order as far as the first {@code needed}. */
@@ -81,6 +87,8 @@ public final class Sorter {
         switch (word.part()) {
             case NULLS -> load(column.nulls(), flip, from, to);
             case SIGNED -> load(column.values(), flip, from, to);
+            case OWN_TIME -> load(column.order(Vector.OWN_TIME), flip, from, to);
+            case PLACE -> load(column.order(Vector.PLACE), flip, from, to);
             case HIGH -> load(column.lane(Vector.HIGH), flip ^ Long.MIN_VALUE, from, to);
             case LOW -> load(column.lane(Vector.LOW), flip ^ Long.MIN_VALUE, from, to);
             case FAMILY -> {

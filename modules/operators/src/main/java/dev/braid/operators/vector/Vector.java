@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * empty text. A double is finite and never minus zero, so equal values have equal bits.
  *
  * <p>A <i>tally</i> column holds a list of weighted values in each row: its lanes bound a range of {@link #entries()}.
+ *
+ * <p>A stream's {@code ts} on its way to a table may bring its rows' {@link dev.braid.frame.InputOrder}, in two further lanes. They go
+ * wherever whole rows are copied, and are no part of the value: keys, computed columns, weights, and aggregates but {@code MAX} leave them out.
  */
 public final class Vector {
     public static final int SHAPE = 0;
@@ -18,6 +21,9 @@ public final class Vector {
     public static final int LOW = 2;
     public static final int START = 0;
     public static final int END = 1;
+
+    /** The lanes of the input order. */
+    public static final int OWN_TIME = 0, PLACE = 1, ORDER_LANES = 2;
 
     /** A chunk's worth, never written to. */
     @SuppressWarnings("MutablePublicArray") // Loops need a bare array.
@@ -27,6 +33,7 @@ public final class Vector {
     public static final long[] ONES = ones();
 
     private static final long[] NO_LONGS = {};
+    private static final long[][] NO_ORDER = {};
     private static final String[] NO_TEXTS = {};
 
     private final Type type;
@@ -35,7 +42,9 @@ public final class Vector {
     private String[] texts = NO_TEXTS;
     private long[] nulls = NO_LONGS;
     private Supplier<Chunk> entries = () -> Chunk.EMPTY;
+    private long[][] order = NO_ORDER;
     private boolean hasNulls;
+    private boolean hasOrder;
     private boolean constant;
     private int capacity;
 
@@ -171,6 +180,40 @@ public final class Vector {
         return nulls;
     }
 
+    /** False only if no row has an input order. */
+    public boolean hasOrder() {
+        return hasOrder;
+    }
+
+    /** A lane of the input order, to read, for a chunk's worth of rows. */
+    public long[] order(int lane) {
+        return hasOrder ? order[lane] : ZEROS;
+    }
+
+    /** The same, to write. */
+    public long[] writableOrder(int lane) {
+        if (!hasOrder) {
+            if (order.length == 0 || order[0].length < capacity) order = new long[ORDER_LANES][capacity];
+            else for (long[] each : order) Arrays.fill(each, 0);
+            hasOrder = true;
+        }
+        return order[lane];
+    }
+
+    public void dropOrder() {
+        hasOrder = false;
+    }
+
+    /** A row's place in its input, or 0. */
+    public long place(int row) {
+        return hasOrder ? order[PLACE][row] : 0;
+    }
+
+    /** The time that a row had in its input. */
+    public long ownTime(int row) {
+        return place(row) == 0 ? lanes[0][row] : order[OWN_TIME][row];
+    }
+
     public void zeroNulls(int count) {
         if (!hasNulls) return;
         long[] flags = nulls;
@@ -191,12 +234,13 @@ public final class Vector {
         for (int i = 0; i < lanes.length; i++) lanes[i] = Arrays.copyOf(lanes[i], capacity);
         if (isText()) texts = Arrays.copyOf(texts, capacity);
         if (hasNulls) nulls = Arrays.copyOf(nulls, capacity);
+        if (hasOrder) for (int i = 0; i < ORDER_LANES; i++) order[i] = Arrays.copyOf(order[i], capacity);
         return this;
     }
 
     /** Makes room for this many rows, none null, for the caller to fill in. */
     public Vector reset(int rows) {
-        hasNulls = false;
+        hasNulls = hasOrder = false;
         return reserve(rows);
     }
 
@@ -205,6 +249,8 @@ public final class Vector {
         reset(count);
         for (int i = 0; i < lanes.length; i++) gather(source.lanes[i], rows, count, lanes[i]);
         if (source.hasNulls) gather(source.nulls, rows, count, writableNulls());
+        if (source.hasOrder)
+            for (int i = 0; i < ORDER_LANES; i++) gather(source.order[i], rows, count, writableOrder(i));
         if (isText()) for (int i = 0; i < count; i++) texts[i] = source.texts[rows[i]];
         entries = source.entries;
         return this;
@@ -241,6 +287,8 @@ public final class Vector {
         reset(size - count);
         for (int i = 0; i < lanes.length; i++) omit(source.lanes[i], size, rows, count, lanes[i]);
         if (source.hasNulls) omit(source.nulls, size, rows, count, writableNulls());
+        if (source.hasOrder)
+            for (int i = 0; i < ORDER_LANES; i++) omit(source.order[i], size, rows, count, writableOrder(i));
         if (isText()) omit(source.texts, size, rows, count, texts);
         entries = source.entries;
         return this;
@@ -284,6 +332,9 @@ public final class Vector {
         if (isText()) System.arraycopy(source.texts, from, texts, to, count);
         if (source.hasNulls) System.arraycopy(source.nulls, from, writableNulls(), to, count);
         else if (hasNulls) Arrays.fill(nulls, to, to + count, 0);
+        if (source.hasOrder)
+            for (int i = 0; i < ORDER_LANES; i++) System.arraycopy(source.order[i], from, writableOrder(i), to, count);
+        else if (hasOrder) for (long[] lane : order) Arrays.fill(lane, to, to + count, 0);
     }
 
     private void appendEntries(int size, Chunk more, int count) {
@@ -294,6 +345,7 @@ public final class Vector {
         for (long[] lane : lanes) for (int i = size; i < size + count; i++) lane[i] += held;
     }
 
+    /** Just the value. */
     public void copy(int row, Vector source, int sourceRow) {
         for (int i = 0; i < lanes.length; i++) lanes[i][row] = source.lanes[i][sourceRow];
         if (isText()) texts[row] = source.texts[sourceRow];

@@ -1,0 +1,6 @@
+# Tests that changed with the input order and pushed requests
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `OwnTimesTest.aLateRowFollowsAMovedOneOfItsKeyAlsoInTheNextRun` | Replaced by `eachRowIsSavedWithItsOwnTimeAndItsPlaceThroughARestart` and `sql`'s `InputOrderTest` | It asserted the memory of keys, which is gone. The new ones check the order of every row, and what `LATEST` makes of it. |
+| `RouteLogTest`, `FeedsTest.aReplayForgetsARouteOnlyOnceItsWithdrawalIsPlayed`, one call in `ClientTest` | Their calls have a further argument | A route and a row now have a time. Nothing that they assert has changed. |
