@@ -1,5 +1,10 @@
 package dev.braid.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.braid.frame.Type;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Field;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.control.catalog.ClusterState;
@@ -257,7 +262,7 @@ final class BackupSql {
         var failed = new ArrayList<JsonNode>();
         for (JsonNode query : all)
             try {
-                planner = planner.reading(results);
+                planner = planner.reading(resultsSeenBy(query));
                 compareQuery(query);
             } catch (SqlException mistake) {
                 failed.add(query);
@@ -267,7 +272,32 @@ final class BackupSql {
         else problems.addAll(mistakes);
     }
 
-    private void compareQuery(JsonNode query) {
+    static void putRead(ObjectNode read, String query, Planner.Results results) {
+    ArrayNode columns = read.put("query", query).put("lateness_s", results.latenessWindows()).putArray("columns");
+    for (Field field : results.columns().fields()) columns.addObject().put("name", field.name()).put("type", field.type().toString());
+}
+
+/** The queries that exist by now, each as this one was planned on it, if the backup says. */
+private Map<String, Planner.Results> resultsSeenBy(JsonNode query) {
+    var seen = new HashMap<>(results);
+    for (JsonNode read : query.path("reads")) {
+        var columns = new ArrayList<Field>();
+        for (JsonNode column : ApiJson.items(read, "columns")) columns.add(new Field(ApiJson.text(column, "name"), typeOf(column), true));
+        long lateness = Math.max(0, read.path("lateness_s").asLong());
+        seen.replace(ApiJson.text(read, "query"), new Planner.Results(new Schema(List.copyOf(columns)), lateness));
+    }
+    return seen;
+}
+
+private static Type typeOf(JsonNode column) {
+    try {
+        return Type.parse(ApiJson.text(column, "type"));
+    } catch (IllegalArgumentException _) {
+        throw new Refusal(400, "the backup gives the column " + ApiJson.text(column, "name") + " an unknown type");
+    }
+}
+
+private void compareQuery(JsonNode query) {
         String name = ApiJson.text(query, "name");
         String sql = ApiJson.text(query, "sql");
         String plan = query.path("plan").asText();

@@ -1,5 +1,6 @@
 package dev.braid.api;
 
+import java.util.Collections;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.LeftOutSpan;
@@ -129,6 +130,7 @@ final class CatalogPages {
                     .put("priority", query.priority().label())
                     .put("plan", BackupSql.fingerprint(key));
             if (state.definitions().bindings().get(key) instanceof Integer place) line.put("planned_on", place);
+state.definitions().reads().getOrDefault(key, Collections.emptySortedMap()).forEach((input, results) -> BackupSql.putRead(line.withArrayProperty("reads").addObject(), input, results));
         }
         ArrayNode orders = page.putArray("slices");
         for (SliceOrder order : state.sliceOrders())

@@ -171,7 +171,7 @@ final class Declarations {
                 Planner.DeclaredQuery declared = queryPlans.declare(
                         statement,
                         query,
-                        rel -> plan(query, rel, select, rankingMode).with(options));
+                        rel -> plan(query, rel, select, rankingMode).with(options)).reading(readable.seenBy(query.rel()));
                 if (!exists.test(declared)) TimeBounds.check(query.rel(), select.at(), startMillis);
                 readable.add(declared);
                 return declared;

@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import java.util.SortedMap;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.Planner;
@@ -58,6 +59,12 @@ final class ReadableQueries {
                     .at()
                     .refuse("a view can't read the query " + readBy(view).getFirst()
                             + "; write it as an item of WITH, or as a query");
+    }
+
+    SortedMap<String, Planner.Results> seenBy(Rel query) {
+        var seen = new TreeMap<>(queries);
+        seen.keySet().retainAll(readBy(query));
+        return seen;
     }
 
     /** A reader allows as much lateness as its inputs do, since its windows can't come sooner. */

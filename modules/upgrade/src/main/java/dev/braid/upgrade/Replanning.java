@@ -1,5 +1,8 @@
 package dev.braid.upgrade;
 
+import dev.braid.wire.Digest;
+import java.util.Collections;
+import java.util.SortedMap;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
@@ -68,7 +71,8 @@ final class Replanning {
                     mixed.name(),
                     StopReasons.stateLost(
                             "an earlier release stored its table and another under one name, so their rows may be mixed"));
-        List<Query> running = stored.existingQueries().stream()
+        stored.existingQueries().forEach(this::bindReads);
+List<Query> running = stored.existingQueries().stream()
                 .filter(query -> QueryLife.of(draft, query.name()) == QueryLife.RUNNING)
                 .toList();
         for (Query query : running) if (!query.isRegionalFeed() && !stops.containsKey(query.name())) plan(query);
@@ -78,13 +82,30 @@ final class Replanning {
             else handOver(Objects.requireNonNull(queries.get(query.name())));
     }
 
-    private void plan(Query query) {
-        switch (StoredText.plan(planner.reading(stored.results()), outliner, stored.definitions(), query)) {
+    /** Stopped readers too, whose mends and backups need it. */
+private void bindReads(Query query) {
+    Digest key = Definitions.key(query);
+    Definitions definitions = stored.definitions();
+    if (query.plan().queriesRead().isEmpty() || definitions.reads().containsKey(key)) return;
+    int place = definitions.bindings().getOrDefault(key, definitions.all().size());
+    List<String> earlier = definitions.texts(definitions.reached(outliner.of(query.sql()).mentions(), place, outliner));
+    StoredReads.find(stored, query, results -> (Planner.DeclaredQuery) planner.reading(results).plan(earlier, query.sql()).getFirst())
+        .ifPresent(reads -> draft.definitions = draft.definitions.reading(key, reads));
+}
+
+private void plan(Query query) {
+        SortedMap<String, Planner.Results> reads = draft.definitions.reads().getOrDefault(Definitions.key(query), Collections.emptySortedMap());
+if (reads.isEmpty() && !query.plan().queriesRead().isEmpty()) {
+    notes.accept(query.name() + " keeps its stored plan, since nothing says which columns of its inputs it was planned on");
+    add(query, query.plan(), true);
+    return;
+}
+switch (StoredText.plan(planner.reading(reads.isEmpty() ? stored.results() : reads), outliner, stored.definitions(), query)) {
             case StoredText.Wrong(String reason) -> stops.put(query.name(), reason);
             case StoredText.Planned(QueryPlan plan, int place, boolean isAsStored) -> {
                 draft.definitions = draft.definitions
                         .binding(Definitions.key(query), place)
-                        .binding(Definitions.key(query.sql(), plan), place);
+                        .binding(Definitions.key(query.sql(), plan), place).reading(Definitions.key(query.sql(), plan), reads);
                 if (TableChoice.problemWithTables(query.name(), plan) instanceof String problem)
                     stops.put(query.name(), problem);
                 else add(query, plan, isAsStored);

@@ -23,9 +23,15 @@ import java.util.stream.Stream;
  *
  * @param all oldest first
  * @param bindings for a query's {@link #key}, how many definitions it was planned on. Queries made by 0.3 or earlier have none.
+ * @param reads for a reader's key, the other queries as it was planned on them. They may have gained and lost columns since.
  */
-public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindings) {
+public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindings, SortedMap<Digest, SortedMap<String, Planner.Results>> reads) {
     public static final Definitions NONE = new Definitions(List.of(), Collections.emptySortedMap());
+
+    /** For queries that read no others. */
+    public Definitions(List<Definition> all, SortedMap<Digest, Integer> bindings) {
+        this(all, bindings, Collections.emptySortedMap());
+    }
 
     public record Definition(String name, String sql) {}
 
@@ -86,14 +92,28 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
 
     public Definitions with(Definition definition) {
         return new Definitions(
-                Stream.concat(all.stream(), Stream.of(definition)).toList(), bindings);
+                Stream.concat(all.stream(), Stream.of(definition)).toList(), bindings, reads);
     }
 
     /** Notes that a query was planned on the definitions before a place, unless that is known already. */
     public Definitions binding(Digest query, int place) {
         var bound = new TreeMap<>(bindings);
         bound.putIfAbsent(query, place);
-        return new Definitions(all, bound);
+        return new Definitions(all, bound, reads);
+    }
+
+    /** Notes all that a query was planned on. */
+    public Definitions binding(Planner.DeclaredQuery query, int place) {
+        Digest key = key(query.sql(), query.plan());
+        return binding(key, place).reading(key, query.reads());
+    }
+
+    /** Notes the results that a query was planned on, unless they are known already. */
+    public Definitions reading(Digest query, SortedMap<String, Planner.Results> results) {
+        if (results.isEmpty()) return this;
+        var bound = new TreeMap<>(reads);
+        bound.putIfAbsent(query, results);
+        return new Definitions(all, bindings, bound);
     }
 
     /** With others before a place. No name that stands here changes its meaning, unless it was last declared before that. */
@@ -102,7 +122,7 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         bound.replaceAll((_, at) -> at <= place ? at : at + others.size());
         var longer = new ArrayList<>(all);
         longer.addAll(place, others);
-        return new Definitions(List.copyOf(longer), bound);
+        return new Definitions(List.copyOf(longer), bound, reads);
     }
 
     /** Without what no standing name and none of these queries needs. */
@@ -110,9 +130,11 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         var needed = new BitSet();
         mark(needed, all.stream().map(Definition::name).toList(), all.size());
         var bound = new TreeMap<Digest, Integer>();
+var read = new TreeMap<Digest, SortedMap<String, Planner.Results>>();
         for (Query query : queries) {
             Collection<String> names = outliner.of(query.sql()).mentions();
             Digest key = key(query);
+if (reads.containsKey(key)) read.put(key, reads.get(key));
             if (bindings.get(key) instanceof Integer place) {
                 mark(needed, names, place);
                 bound.put(key, place);
@@ -122,7 +144,7 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         }
         withTheirUses(needed, outliner);
         bound.replaceAll((_, place) -> needed.get(0, place).cardinality());
-        return new Definitions(at(needed), bound);
+        return new Definitions(at(needed), bound, read);
     }
 
     /** With no text of this name. */
@@ -132,7 +154,7 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
             kept.set(place, !all.get(place).name().equals(name));
         var bound = new TreeMap<>(bindings);
         bound.replaceAll((_, place) -> kept.get(0, place).cardinality());
-        return new Definitions(at(kept), bound);
+        return new Definitions(at(kept), bound, reads);
     }
 
     public List<Definition> at(BitSet places) {

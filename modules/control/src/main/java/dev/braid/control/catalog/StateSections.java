@@ -1,5 +1,7 @@
 package dev.braid.control.catalog;
 
+import dev.braid.operators.plan.Planner;
+import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.braid.catalog.Catalog;
@@ -48,6 +50,8 @@ public final class StateSections {
 
     private record Binding(Digest query, int place) {}
 
+private record Reads(Digest query, SortedMap<String, Planner.Results> results) {}
+
     private final Sections sections;
     private final @Nullable Topology earlier;
     private final Map<Long, Timeline> timelines = new HashMap<>();
@@ -88,7 +92,8 @@ public final class StateSections {
                 state.definitions().bindings().entrySet().stream()
                         .map(bound -> new Binding(bound.getKey(), bound.getValue()))
                         .toList());
-        parts.put("draining", state.draining());
+        parts.put("reads", state.definitions().reads().entrySet().stream().map(bound -> new Reads(bound.getKey(), bound.getValue())).toList());
+parts.put("draining", state.draining());
         parts.put("suspended", state.suspendedSites());
         parts.put("moves", state.moves());
         parts.put("handovers", state.handovers());
@@ -151,11 +156,13 @@ public final class StateSections {
     private ClusterState state(long version) {
         var bindings = new TreeMap<Digest, Integer>();
         for (Binding binding : list("bindings", Binding.class)) bindings.put(binding.query(), binding.place());
-        return new ClusterState(
+        var reads = new TreeMap<Digest, SortedMap<String, Planner.Results>>();
+for (Reads bound : list("reads", Reads.class)) reads.put(bound.query(), bound.results());
+return new ClusterState(
                 catalog(version),
                 one("placer", NodeId.class),
                 one("next-id", Long.class),
-                new Definitions(list("definitions", Definitions.Definition.class), bindings),
+                new Definitions(list("definitions", Definitions.Definition.class), bindings, reads),
                 list("draining", NodeId.class),
                 list("suspended", String.class),
                 list("moves", Move.class),

@@ -72,7 +72,7 @@ public final class InitialCatalog {
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query) {
                 draft.definitions = draft.definitions.binding(
-                        Definitions.key(query.sql(), query.plan()),
+                        query,
                         draft.definitions.all().size());
                 long first = firstWindow - headStart(query.plan());
                 draft.keepInput(query.plan(), first);

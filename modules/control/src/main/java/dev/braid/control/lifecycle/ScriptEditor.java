@@ -147,7 +147,7 @@ public final class ScriptEditor {
     /** The query was planned on the draft's definitions before this place. */
     public void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
         declareQuery(draft, declared, from);
-        draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), declared.plan()), place);
+        draft.definitions = draft.definitions.binding(declared, place);
     }
 
     private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {

@@ -1,5 +1,7 @@
 package dev.braid.operators.plan;
 
+import java.util.Collections;
+import java.util.SortedMap;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
@@ -30,8 +32,20 @@ public interface Planner {
     /** A {@code DROP} of a name that exists, as it was declared. */
     record Dropped(String name, String sql) implements Declaration {}
 
-    /** A query. If {@code replace}, it may take the place of one with its name. */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) implements Declaration {}
+    /**
+     * A query. If {@code replace}, it may take the place of one with its name.
+     *
+     * @param reads the queries that its text reads, as it saw them
+     */
+    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace, SortedMap<String, Results> reads) implements Declaration {
+        public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
+            this(name, sql, plan, replace, Collections.emptySortedMap());
+        }
+
+        public DeclaredQuery reading(SortedMap<String, Results> queries) {
+            return new DeclaredQuery(name, sql, plan, replace, queries);
+        }
+    }
 
     /** What a text can know of a query that it reads. */
     record Results(Schema columns, long latenessWindows) {
