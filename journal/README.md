@@ -72,6 +72,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [long-windows](long-windows.md) | Panes as tables; replays from raw history; shares in bounded parts |
 | [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |
 | [results-as-input](results-as-input.md) | Queries over queries; where marks are passed on; the end of moves between tables; why baselines stay |
+| [what-a-query-depends-on](what-a-query-depends-on.md) | One list of a query's inputs for every guard; readers that keep their meaning |
+| [gaps-in-results](gaps-in-results.md) | Windows that a query skipped, as its readers see them |
 | [one-writer](one-writer.md) | One member makes a table's changes in turn; versions, and what a client with none can be promised |
 | [order-of-changes](order-of-changes.md) | Dating a table's changes through pauses and cuts; deletions; dropped tables |
 | [keyed-tables](keyed-tables.md) | Where tables with a primary key live, and how their changes are ordered |

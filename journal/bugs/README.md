@@ -282,18 +282,21 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [known-n40-cold-nodes-pause-queries](known-n40-cold-nodes-pause-queries.md)
 - [long-queue-closes-bulk](long-queue-closes-bulk.md)
 - [lost-end-events](lost-end-events.md)
+- [ok-to-stop-ignores-a-readers-input](ok-to-stop-ignores-a-readers-input.md) ([script](../../checks/regressions/readers/ok-to-stop-ignores-a-readers-input.md))
 - [page-goes-deaf](page-goes-deaf.md)
 - [page-history-waits-for-cut-node](page-history-waits-for-cut-node.md) ([script](../../checks/regressions/results/page-history-waits-for-cut-node.md))
 - [page-keeps-dropped-rows](page-keeps-dropped-rows.md)
 - [page-live-after-clock-step](page-live-after-clock-step.md)
 - [page-loses-a-change-between-read-and-write](page-loses-a-change-between-read-and-write.md)
 - [parameters-are-described-as-type-0](parameters-are-described-as-type-0.md) ([script](../../checks/regressions/tables/parameters-are-described-as-type-0.md))
+- [reader-skips-live-windows-after-a-lost-console-disk](reader-skips-live-windows-after-a-lost-console-disk.md) ([script](../../checks/regressions/readers/reader-skips-live-windows-after-a-lost-console-disk.md))
 - [reading-a-large-table-ends-node](reading-a-large-table-ends-node.md) ([script](../../checks/regressions/isolation/reading-a-large-table-ends-node.md))
 - [recomputed-column-empties-latest](recomputed-column-empties-latest.md) ([script](../../checks/regressions/tables/recomputed-column-empties-latest.md))
 - [restarted-console-node-falls-behind](restarted-console-node-falls-behind.md) ([script](../../checks/regressions/results/restarted-console-node-falls-behind.md))
 - [slow-name-holds-up-all-names](slow-name-holds-up-all-names.md)
 - [stall-outlasts-retention](stall-outlasts-retention.md)
 - [standby-waits-for-planned-change](standby-waits-for-planned-change.md) ([script](../../checks/regressions/sites/standby-waits-for-planned-change.md))
+- [switching-consoles-off-says-dropped](switching-consoles-off-says-dropped.md) ([script](../../checks/regressions/readers/switching-consoles-off-says-dropped.md))
 - [table-fetch-delays-protected-query](table-fetch-delays-protected-query.md) ([script](../../checks/regressions/isolation/table-fetch-delays-protected-query.md))
 - [unreached-reader-is-never-stale](unreached-reader-is-never-stale.md) ([script](../../checks/regressions/outputs/unreached-reader-is-never-stale.md))
 - [wide-result-stalls](wide-result-stalls.md)
@@ -322,6 +325,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [one-site-left-keeps-one-replica](one-site-left-keeps-one-replica.md)
 - [only-console-site-goes-unrefused](only-console-site-goes-unrefused.md) ([script](../../checks/regressions/copies/only-console-site-goes-unrefused.md))
 - [paused-agent-covers-unheard-time](paused-agent-covers-unheard-time.md) ([script](../../checks/regressions/connectors/paused-agent-covers-unheard-time.md))
+- [waiting-reader-loses-its-input](waiting-reader-loses-its-input.md) ([script](../../checks/regressions/readers/waiting-reader-loses-its-input.md))
 - region-loses-rows-from-before-suspension ([script](../../checks/regressions/tables/region-loses-rows-from-before-suspension.md))
 - [renewed-alert-token-is-ignored](renewed-alert-token-is-ignored.md) ([script](../../checks/regressions/customers/renewed-alert-token-is-ignored.md))
 - [replace-view-ignored](replace-view-ignored.md)
@@ -455,6 +459,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [accept-loss-loses-checkpointed-table](accept-loss-loses-checkpointed-table.md) ([script](../../checks/regressions/tables/accept-loss-loses-checkpointed-table.md))
 - [accept-loss-silences-long-queries](accept-loss-silences-long-queries.md) ([script](../../checks/regressions/results/accept-loss-silences-long-queries.md))
 - [accepted-loss-of-a-site-takes-the-tables](accepted-loss-of-a-site-takes-the-tables.md) ([script](../../checks/regressions/tables/accepted-loss-of-a-site-takes-the-tables.md))
+- [accepted-loss-takes-other-sites-rows-from-a-reader](accepted-loss-takes-other-sites-rows-from-a-reader.md) ([script](../../checks/regressions/readers/accepted-loss-takes-other-sites-rows-from-a-reader.md))
 - [added-column-empties-table](added-column-empties-table.md)
 - [burst-loses-stopped-table](burst-loses-stopped-table.md)
 - [deleted-keys-lose-table](deleted-keys-lose-table.md)
@@ -532,6 +537,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## An answer or an export equals the receipts, or is refused
 
+- [left-out-is-false-for-a-reader](left-out-is-false-for-a-reader.md) ([script](../../checks/regressions/readers/left-out-is-false-for-a-reader.md))
+- [packed-reader-forgets-a-left-out-site](packed-reader-forgets-a-left-out-site.md) ([script](../../checks/regressions/readers/packed-reader-forgets-a-left-out-site.md))
 - added-address-column-stays-mapped ([script](../../checks/regressions/history/added-address-column-stays-mapped.md))
 - [added-column-depends-on-earlier-questions](added-column-depends-on-earlier-questions.md) ([script](../../checks/regressions/history/added-column-depends-on-earlier-questions.md))
 - [added-column-empty-in-history](added-column-empty-in-history.md) ([script](../../checks/regressions/history/added-column-empty-in-history.md))
@@ -595,6 +602,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [cut-off-region-loses-rows](cut-off-region-loses-rows.md) ([script](../../checks/regressions/tables/cut-off-region-loses-rows.md))
 - [dead-probes-add-up-to-an-outage](dead-probes-add-up-to-an-outage.md)
 - [default-size-limit-deletes-saved-rows](default-size-limit-deletes-saved-rows.md)
+- [hanging-function-outlives-a-handover](hanging-function-outlives-a-handover.md) ([script](../../checks/regressions/readers/hanging-function-outlives-a-handover.md))
 - [known-n6-down-node-with-last-copy-is-removed](known-n6-down-node-with-last-copy-is-removed.md) ([script](../../checks/regressions/copies/known-n6-down-node-with-last-copy-is-removed.md))
 - [last-copy-of-results-may-stop](last-copy-of-results-may-stop.md)
 - [long-stall-leaves-hole-in-kept-results](long-stall-leaves-hole-in-kept-results.md) ([script](../../checks/regressions/copies/long-stall-leaves-hole-in-kept-results.md))
@@ -626,6 +634,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 - [abandoned-restore-undoes-a-drop](abandoned-restore-undoes-a-drop.md) ([script](../../checks/regressions/catalog/abandoned-restore-undoes-a-drop.md))
 - [backup-at-a-returning-node-lacks-tables](backup-at-a-returning-node-lacks-tables.md)
+- [restore-drops-priorities-and-slices-in-silence](restore-drops-priorities-and-slices-in-silence.md) ([script](../../checks/regressions/readers/restore-drops-priorities-and-slices-in-silence.md))
 - backup-omits-stopped-query ([script](../../checks/regressions/catalog/backup-omits-stopped-query.md))
 - [backup-silently-outdated](backup-silently-outdated.md) ([script](../../checks/regressions/catalog/backup-silently-outdated.md))
 - [backup-times-out-with-many-tables](backup-times-out-with-many-tables.md) ([script](../../checks/regressions/copies/backup-times-out-with-many-tables.md))
@@ -652,7 +661,13 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 - [finished-segment-of-0.5-ends-node](finished-segment-of-0.5-ends-node.md) ([script](../../checks/regressions/saving/finished-segment-of-0.5-ends-node.md))
 - [kafka-agent-disowns-spool-of-0.5](kafka-agent-disowns-spool-of-0.5.md) ([script](../../checks/regressions/connectors/kafka-agent-disowns-spool-of-0.5.md))
+- [narrower-input-refuses-every-upgrade](narrower-input-refuses-every-upgrade.md) ([script](../../checks/regressions/readers/narrower-input-refuses-every-upgrade.md))
 - [overtaken-batch-is-late](overtaken-batch-is-late.md)
+- [readers-stop-after-a-switch-beside-one-dead-node](readers-stop-after-a-switch-beside-one-dead-node.md) ([script](../../checks/regressions/readers/readers-stop-after-a-switch-beside-one-dead-node.md))
+- [switch-beside-a-cut-off-region-stops-a-query](switch-beside-a-cut-off-region-stops-a-query.md) ([script](../../checks/regressions/readers/switch-beside-a-cut-off-region-stops-a-query.md))
+- [switch-empties-a-table-over-results](switch-empties-a-table-over-results.md) ([script](../../checks/regressions/readers/switch-empties-a-table-over-results.md))
+- [switch-with-half-renewed-certificate-ends-all-nodes](switch-with-half-renewed-certificate-ends-all-nodes.md) ([script](../../checks/regressions/readers/switch-with-half-renewed-certificate-ends-all-nodes.md))
+- [wider-input-refuses-every-upgrade](wider-input-refuses-every-upgrade.md) ([script](../../checks/regressions/readers/wider-input-refuses-every-upgrade.md))
 - refilled-rows-of-0.5-cannot-be-replayed ([script](../../checks/regressions/copies/refilled-rows-of-0.5-cannot-be-replayed.md))
 - [released-raw-rows-do-not-open](released-raw-rows-do-not-open.md)
 - [remade-query-gives-dropped-rows](remade-query-gives-dropped-rows.md) ([script](../../checks/regressions/history/remade-query-gives-dropped-rows.md))
@@ -857,6 +872,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [known-k30-test-servers-share-a-port](known-k30-test-servers-share-a-port.md)
 - [known-k9-status-gaps](known-k9-status-gaps.md)
 - [removed-node-takes-starting-table](removed-node-takes-starting-table.md)
+- [retired-site-fails-every-upgrade](retired-site-fails-every-upgrade.md) ([script](../../checks/regressions/readers/retired-site-fails-every-upgrade.md))
 - [stuck-drain-not-shown](stuck-drain-not-shown.md)
 - [swapped-first-node-blocks-commands](swapped-first-node-blocks-commands.md) ([script](../../checks/regressions/catalog/swapped-first-node-blocks-commands.md))
 - [unseeded-tests](unseeded-tests.md)

@@ -1,11 +1,8 @@
 package dev.braid.api;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import dev.braid.frame.Type;
-import dev.braid.frame.Schema;
-import dev.braid.frame.Field;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
@@ -13,7 +10,10 @@ import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.lifecycle.RelationNames;
 import dev.braid.control.table.TableCreation;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.Type;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
@@ -273,31 +273,37 @@ final class BackupSql {
     }
 
     static void putRead(ObjectNode read, String query, Planner.Results results) {
-    ArrayNode columns = read.put("query", query).put("lateness_s", results.latenessWindows()).putArray("columns");
-    for (Field field : results.columns().fields()) columns.addObject().put("name", field.name()).put("type", field.type().toString());
-}
-
-/** The queries that exist by now, each as this one was planned on it, if the backup says. */
-private Map<String, Planner.Results> resultsSeenBy(JsonNode query) {
-    var seen = new HashMap<>(results);
-    for (JsonNode read : query.path("reads")) {
-        var columns = new ArrayList<Field>();
-        for (JsonNode column : ApiJson.items(read, "columns")) columns.add(new Field(ApiJson.text(column, "name"), typeOf(column), true));
-        long lateness = Math.max(0, read.path("lateness_s").asLong());
-        seen.replace(ApiJson.text(read, "query"), new Planner.Results(new Schema(List.copyOf(columns)), lateness));
+        ArrayNode columns = read.put("query", query)
+                .put("lateness_s", results.latenessWindows())
+                .putArray("columns");
+        for (Field field : results.columns().fields())
+            columns.addObject()
+                    .put("name", field.name())
+                    .put("type", field.type().toString());
     }
-    return seen;
-}
 
-private static Type typeOf(JsonNode column) {
-    try {
-        return Type.parse(ApiJson.text(column, "type"));
-    } catch (IllegalArgumentException _) {
-        throw new Refusal(400, "the backup gives the column " + ApiJson.text(column, "name") + " an unknown type");
+    /** The queries that exist by now, each as this one was planned on it, if the backup says. */
+    private Map<String, Planner.Results> resultsSeenBy(JsonNode query) {
+        var seen = new HashMap<>(results);
+        for (JsonNode read : query.path("reads")) {
+            var columns = new ArrayList<Field>();
+            for (JsonNode column : ApiJson.items(read, "columns"))
+                columns.add(new Field(ApiJson.text(column, "name"), typeOf(column), true));
+            long lateness = Math.max(0, read.path("lateness_s").asLong());
+            seen.replace(ApiJson.text(read, "query"), new Planner.Results(new Schema(List.copyOf(columns)), lateness));
+        }
+        return seen;
     }
-}
 
-private void compareQuery(JsonNode query) {
+    private static Type typeOf(JsonNode column) {
+        try {
+            return Type.parse(ApiJson.text(column, "type"));
+        } catch (IllegalArgumentException _) {
+            throw new Refusal(400, "the backup gives the column " + ApiJson.text(column, "name") + " an unknown type");
+        }
+    }
+
+    private void compareQuery(JsonNode query) {
         String name = ApiJson.text(query, "name");
         String sql = ApiJson.text(query, "sql");
         String plan = query.path("plan").asText();

@@ -1,6 +1,5 @@
 package dev.braid.api;
 
-import java.util.Collections;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.LeftOutSpan;
@@ -25,6 +24,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -130,7 +130,11 @@ final class CatalogPages {
                     .put("priority", query.priority().label())
                     .put("plan", BackupSql.fingerprint(key));
             if (state.definitions().bindings().get(key) instanceof Integer place) line.put("planned_on", place);
-state.definitions().reads().getOrDefault(key, Collections.emptySortedMap()).forEach((input, results) -> BackupSql.putRead(line.withArrayProperty("reads").addObject(), input, results));
+            state.definitions()
+                    .reads()
+                    .getOrDefault(key, Collections.emptySortedMap())
+                    .forEach((input, results) ->
+                            BackupSql.putRead(line.withArrayProperty("reads").addObject(), input, results));
         }
         ArrayNode orders = page.putArray("slices");
         for (SliceOrder order : state.sliceOrders())

@@ -3,6 +3,7 @@ package dev.braid.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.Lineage;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.RestoreSteps;
@@ -16,7 +17,12 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Adds what a backup has and the cluster lacks. It removes and replaces nothing, and names what it couldn't restore. */
 final class Restore {
@@ -56,7 +62,8 @@ final class Restore {
                                 List<String> restored = new SqlRestore(
                                                 context, sql, state.definitions(), outliner, from)
                                         .asFarAsFits(draft, startsQueries ? sql.queries.size() : 0, problems);
-                                restoreSettings(draft, backup, restored);
+                                var kept = new LinkedHashSet<>(sql.kept);
+                                List<String> adjusted = restoreSettings(draft, backup, restored, kept);
                                 problems.addAll(ordersLacking(draft, backup));
                                 // They were within the limit once, and a token must not come back to life for the sake
                                 // of one.
@@ -64,7 +71,8 @@ final class Restore {
                                 settings.keep(draft, Math.max(draft.keepWindows, keepWindows));
                                 var all = new ArrayList<>(ApiJson.texts(backup, RestoreSteps.RESTORED));
                                 all.addAll(restored);
-                                answer.put("result", summary(all, sql.kept, revoked.size()));
+                                all.addAll(adjusted);
+                                answer.put("result", summary(all, List.copyOf(kept), revoked.size()));
                                 if (!startsQueries) ApiJson.putTexts(answer, RestoreSteps.RESTORED, all);
                                 ApiJson.putTexts(answer, "problems", problems);
                                 putTableIds(answer.putObject("table_ids"), draft, sql);
@@ -86,14 +94,28 @@ final class Restore {
                     && table.definition().hasShapeOf(saved)) ids.put(table.name(), table.stream());
     }
 
-    /** The priorities and slices of the queries that the backup brings back. A backup of 0.2 has neither. */
-    private void restoreSettings(Draft draft, JsonNode backup, List<String> restored) {
+    /**
+     * Gives the backup's priorities and slices to the queries that it brings back, and to those that the cluster has with the same text. A priority
+     * that an operator has set here stays. A backup of 0.2 has neither.
+     *
+     * @return what it has changed of queries that were there already
+     */
+    private List<String> restoreSettings(Draft draft, JsonNode backup, List<String> restored, Set<String> kept) {
+        Set<String> same = new HashSet<>(), adjusted = new LinkedHashSet<>();
+        ClusterState restoredState = draft.toState();
         for (JsonNode saved : ApiJson.items(backup, "queries")) {
             String name = ApiJson.text(saved, "name");
-            if (!isNew(name, restored) || !saved.has("priority")) continue;
-            Priority priority = QueryChanges.priority(saved);
+            if (kept.contains(name) || !(restoredState.newest(name) instanceof Query own) || !own.isOpen()) continue;
+            same.add(name);
+            Priority priority = saved.has("priority") ? QueryChanges.priority(saved) : own.priority();
+            if (priority == own.priority()) continue;
+            if (!isNew(name, restored) && own.priority() != firstPriorityOf(own)) {
+                kept.add("priority of " + name);
+                continue;
+            }
             draft.queries.replaceAll(
                     query -> query.name().equals(name) && query.isOpen() ? query.reprioritized(priority) : query);
+            if (!isNew(name, restored)) adjusted.add("the priority of " + name);
         }
         for (JsonNode saved : ApiJson.items(backup, "slices")) {
             var order = new SliceOrder(
@@ -104,8 +126,26 @@ final class Restore {
                             saved.path("slices").asInt(),
                             1,
                             SliceOrder.most(context.state().topology())));
-            if (isNew(order.query(), restored)) draft.sliceOrders.add(order);
+            Predicate<SliceOrder> isForItsStage = own -> own.query().equals(order.query())
+                    && own.stage() == order.stage()
+                    && Objects.equals(own.zone(), order.zone());
+            if (!same.contains(order.query())
+                    || draft.sliceOrders.stream().filter(isForItsStage).anyMatch(own -> own.slices() >= order.slices()))
+                continue;
+            draft.sliceOrders.removeIf(isForItsStage);
+            draft.sliceOrders.add(order);
+            if (!isNew(order.query(), restored)) adjusted.add("the slices of " + order.query());
         }
+        return List.copyOf(adjusted);
+    }
+
+    /** The cluster file's queries are as old as the cluster. */
+    private Priority firstPriorityOf(Query query) {
+        Lineage lineage = query.lineage();
+        return lineage.createdWindow() == 0
+                        && lineage.fromWindow() <= context.state().catalog().firstInput()
+                ? Priority.PROTECTED
+                : Priority.NORMAL;
     }
 
     /** Only the operator knows whether they still apply, and windows that have left a site out can't be made whole. */

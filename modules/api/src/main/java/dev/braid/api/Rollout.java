@@ -112,7 +112,10 @@ final class Rollout {
                     : context.state().topology().nodes().stream().map(Node::id).toList())
                 if (view.report(node) instanceof NodeReport report)
                     (report.release().equals(release) ? upgraded : left).add(node);
-                else (view.isUp(node) || view.health(node) == Health.UNKNOWN ? unheard : away).add(node);
+                else if (isPartial
+                        || !context.state()
+                                .isRemoved(context.state().topology().node(node).site()))
+                    (view.isUp(node) || view.health(node) == Health.UNKNOWN ? unheard : away).add(node);
         }
 
         void take() {

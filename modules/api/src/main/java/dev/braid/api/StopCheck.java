@@ -12,7 +12,9 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.NodeReport;
+import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -80,8 +82,34 @@ final class StopCheck {
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
         }
+        for (Replica reader : readersFedBy(state, stopping)) {
+            for (Replica twin : state.replicasOf(reader.partition())) nodes.add(twin.node());
+            nodes.addAll(resultSendersOf(state, reader));
+        }
         stopping.forEach(nodes::remove);
         return nodes;
+    }
+
+    /** The replicas that may take other queries' results from some of these nodes. */
+    private static List<Replica> readersFedBy(ClusterState state, List<NodeId> nodes) {
+        return state.running().stream()
+                .filter(query -> state.inputsOf(query).resultSites().stream()
+                        .anyMatch(site ->
+                                nodes.stream().map(state.topology()::siteOf).anyMatch(site::equals)))
+                .flatMap(query -> state.catalog().placement().ofQuery(query.id()).stream())
+                .filter(replica ->
+                        replica.serving() && !resultSendersOf(state, replica).isEmpty())
+                .toList();
+    }
+
+    /** Empty unless it reads results. */
+    private static List<NodeId> resultSendersOf(ClusterState state, Replica replica) {
+        if (!(state.findQuery(replica.partition().query()) instanceof Query query)) return List.of();
+        List<Stage> stages = query.plan().stages();
+        return stages.get(replica.partition().stage()).inputs().stream()
+                        .anyMatch(edge -> stages.get(edge.from()).queryRead() != null)
+                ? Dataflow.resultSenders(state.catalog(), query.id(), replica.node())
+                : List.of();
     }
 
     private final class Case {
@@ -112,6 +140,7 @@ final class StopCheck {
                                 .noneMatch(report -> report != null && report.ready()))
                     objections.add("no other node is ready to serve the consoles at " + site.name());
             }
+            for (Replica reader : readersFedBy(state, stopping)) checkResults(reader.partition());
             objections.addAll(inventory.lastCopiesOn(stopping));
             return List.copyOf(objections);
         }
@@ -152,6 +181,21 @@ final class StopCheck {
                 objections.add(state.describe(partition) + " has no other replica that has caught up");
         }
 
+        /** No replica reads results at its own node, so a console node that stays is not always enough. */
+        private void checkResults(Partition partition) {
+            List<Replica> staying = state.replicasOf(partition).stream()
+                    .filter(replica -> replica.serving() && inventory.staying(replica.node()) != null)
+                    .toList();
+            if (!staying.isEmpty() && staying.stream().noneMatch(this::hasItsResults))
+                objections.add(state.describe(partition) + " would have no console node left to read results from");
+        }
+
+        private boolean hasItsResults(Replica replica) {
+            List<NodeId> senders = resultSendersOf(state, replica);
+            return senders.isEmpty()
+                    || senders.stream().map(inventory::staying).anyMatch(report -> report != null && report.ready());
+        }
+
         /** A final replica may not read a producer at its own site, so a live twin is not always enough. */
         private void checkLastHop(Query query) {
             for (Replica end : state.replicasOf(query.finalPartition()))
@@ -164,7 +208,10 @@ final class StopCheck {
         private boolean goesOn(Replica replica) {
             NodeReport node = inventory.staying(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
-            return replica.serving() && report != null && (report.caughtUp() || isLateOnlyByItsClock(replica, report));
+            return replica.serving()
+                    && hasItsResults(replica)
+                    && report != null
+                    && (report.caughtUp() || isLateOnlyByItsClock(replica, report));
         }
 
         private boolean isLateOnlyByItsClock(Replica replica, Replicas.Report report) {

@@ -8,8 +8,8 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,12 +205,15 @@ public record Catalog(
                                 later -> later.id() > query.id() && later.name().equals(query.name()));
     }
 
-    /** The queries whose results others read. Those are kept for as long as batches are, from {@link #safeBeforeWindow} on. */
-    public Set<String> queriesRead() {
-        return queries.stream()
-                .filter(query -> !query.plan().queriesRead().isEmpty() && keepsTables(query))
-                .flatMap(query -> query.plan().queriesRead().stream())
-                .collect(Collectors.toSet());
+    /** For each query whose results others read, the oldest window that those may need. Results stay for as long as the batches that their readers wait for. */
+    public Map<String, Long> resultsNeededFrom() {
+        var needed = new TreeMap<String, Long>();
+        for (Query reader : queries) {
+            if (reader.plan().queriesRead().isEmpty() || !keepsTables(reader)) continue;
+            long from = Inputs.of(this, reader).neededFrom();
+            for (String input : reader.plan().queriesRead()) needed.merge(input, from, Math::min);
+        }
+        return needed;
     }
 
     /** The checkpoints that are part of some baseline. They outlive the replicas that wrote them. */

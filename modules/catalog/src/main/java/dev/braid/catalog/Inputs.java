@@ -6,6 +6,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.ResultInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * All that a version depends on, through every level of queries that read queries. Guards ask this, and keep no list of their own. A retired
- * site is in none of its lists but {@link #absences}. See journal/what-a-query-depends-on.md.
+ * site is in none of its lists but {@link #absences} and {@link #awaitedDespite}. See journal/what-a-query-depends-on.md.
  */
 public final class Inputs {
     private final Catalog catalog;
@@ -92,12 +93,29 @@ public final class Inputs {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The trios whose batches it can come to need, those of left-out sites too. */
-    public List<Trio> logs() {
-        return inService(running().stream()
-                .flatMap(each -> Zones.logs(catalog.topology(), each.plan()).stream())
-                .distinct()
-                .sorted());
+    /**
+     * The oldest window of its input that it may need. That lies before the catalog's safe window while it waits for a suspended site, or has
+     * tables that such a site is to return to.
+     */
+    public long neededFrom() {
+        Stream<String> returning =
+                version.hasUnboundedHistory() ? Zones.trios(catalog.topology(), version.plan()).stream() : Stream.of();
+        return catalog.safeBeforeWindow(Stream.concat(trios().stream(), inService(returning).stream())
+                .map(Trio::name)
+                .toList());
+    }
+
+    /** The trios that it waits for although their sites are suspended, because it or a query below it reads no others. */
+    public List<String> awaitedDespite(Collection<String> sites) {
+        var lacking = new TreeSet<String>();
+        for (Query each : running()) {
+            if (each.id() != version.id() && !(each.isOpen() && version.isOpen())) continue;
+            List<String> trios = Zones.trios(catalog.topology(), each.plan());
+            if (trios.stream()
+                    .allMatch(
+                            trio -> sites.contains(catalog.topology().trio(trio).site()))) lacking.addAll(trios);
+        }
+        return List.copyOf(lacking);
     }
 
     /** Its windows that name a site as left out, because it left that out or because the results that they read did. */
@@ -105,16 +123,31 @@ public final class Inputs {
         return absencesOf(version, new HashMap<>());
     }
 
+    /** Those of its absences that it has from its inputs, and that only this version, itself or one below it, tells of. */
+    public List<LeftOutSpan> absencesThrough(Query ended) {
+        if (ended.id() != version.id() && below.stream().noneMatch(input -> input.id() == ended.id())) return List.of();
+        var spans = new ArrayList<>(absences());
+        spans.removeAll(
+                ended.id() == version.id()
+                        ? ownAbsences(version)
+                        : absencesOf(version, new HashMap<>(Map.of(ended.id(), List.of()))));
+        return spans;
+    }
+
     private List<LeftOutSpan> absencesOf(Query query, Map<Long, List<LeftOutSpan>> known) {
         if (known.putIfAbsent(query.id(), List.of()) instanceof List<LeftOutSpan> spans) return spans;
-        var spans = new LinkedHashSet<>(catalog.pastAbsencesOf(query));
-        spans.addAll(LeftOutSpan.upTo(query));
+        var spans = new LinkedHashSet<>(ownAbsences(query));
         for (ResultInput read : ResultInput.all(query.plan()))
             for (Query input : versionsReadBy(query, read.query()))
                 for (LeftOutSpan span : absencesOf(input, known))
                     span.seenBy(query, read).ifPresent(spans::add);
         known.put(query.id(), List.copyOf(spans));
         return List.copyOf(spans);
+    }
+
+    private List<LeftOutSpan> ownAbsences(Query query) {
+        return Stream.concat(catalog.pastAbsencesOf(query).stream(), LeftOutSpan.upTo(query).stream())
+                .toList();
     }
 
     /** A query that was created after the reader, or dropped before it, only has the name of the one that it reads. */

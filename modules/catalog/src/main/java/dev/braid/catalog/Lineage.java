@@ -2,6 +2,7 @@ package dev.braid.catalog;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The versions of a query since it was created, which outlive their entries in the catalog as history. With it a node
@@ -15,6 +16,7 @@ import java.util.Objects;
  * @param limitsChanged whether this version has gained or lost protection, so that a limit on size may have bound only some of its replicas
  * @param leftOut inherited from the versions just before this one, which have left the catalog
  * @param formerKinds inherited likewise
+ * @param gaps this version's own, oldest first, as far as its readers may need them
  */
 public record Lineage(
         long firstVersion,
@@ -24,16 +26,19 @@ public record Lineage(
         long createdWindow,
         boolean limitsChanged,
         List<LeftOutSpan> leftOut,
-        List<TextColumnKind> formerKinds) {
+        List<TextColumnKind> formerKinds,
+        List<ResultGap> gaps) {
     public Lineage {
         // Release 0.5 stored none.
         leftOut = Objects.requireNonNullElse(leftOut, List.of());
         // Nor did 0.6.
         formerKinds = Objects.requireNonNullElse(formerKinds, List.of());
+        // Nor did 0.7.
+        gaps = Objects.requireNonNullElse(gaps, List.of());
     }
 
     public Lineage(long firstVersion, long fromWindow) {
-        this(firstVersion, fromWindow, 0, 0, 0, false, List.of(), List.of());
+        this(firstVersion, fromWindow, 0, 0, 0, false, List.of(), List.of(), List.of());
     }
 
     /** For the next version. */
@@ -46,12 +51,21 @@ public record Lineage(
                 createdWindow,
                 false,
                 List.of(),
+                List.of(),
                 List.of());
     }
 
     Lineage withTenantsFrom(long window) {
         return new Lineage(
-                firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged, leftOut, formerKinds);
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                window,
+                createdWindow,
+                limitsChanged,
+                leftOut,
+                formerKinds,
+                gaps);
     }
 
     Lineage withDoubtedBefore(long window) {
@@ -63,12 +77,21 @@ public record Lineage(
                 createdWindow,
                 limitsChanged,
                 leftOut,
-                formerKinds);
+                formerKinds,
+                gaps);
     }
 
     Lineage withChangedLimits() {
         return new Lineage(
-                firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true, leftOut, formerKinds);
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                tenantsFromWindow,
+                createdWindow,
+                true,
+                leftOut,
+                formerKinds,
+                gaps);
     }
 
     public Lineage createdIn(long window) {
@@ -80,7 +103,8 @@ public record Lineage(
                 window,
                 limitsChanged,
                 leftOut,
-                formerKinds);
+                formerKinds,
+                gaps);
     }
 
     Lineage withLeftOut(List<LeftOutSpan> spans) {
@@ -92,7 +116,8 @@ public record Lineage(
                 createdWindow,
                 limitsChanged,
                 spans,
-                formerKinds);
+                formerKinds,
+                gaps);
     }
 
     Lineage withFormerKinds(List<TextColumnKind> kinds) {
@@ -104,6 +129,24 @@ public record Lineage(
                 createdWindow,
                 limitsChanged,
                 leftOut,
-                kinds);
+                kinds,
+                gaps);
+    }
+
+    public Lineage withGaps(List<ResultGap> given) {
+        return new Lineage(
+                firstVersion,
+                fromWindow,
+                doubtedBefore,
+                tenantsFromWindow,
+                createdWindow,
+                limitsChanged,
+                leftOut,
+                formerKinds,
+                given);
+    }
+
+    public Optional<ResultGap> gapAt(long window) {
+        return gaps.stream().filter(gap -> gap.covers(window)).findFirst();
     }
 }

@@ -96,6 +96,33 @@ class WindowNotesTest {
         }
     }
 
+    @Test
+    void aSiteThatWindowsWithNoRowsLeftOutIsNamedHoweverOftenTheyArePacked() throws Exception {
+        try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, MONTH))) {
+            Map<Long, List<String>> sites =
+                    Map.of(3L, List.of("fra"), 4L, List.of("ams", "fra"), 2000L, List.of("fra"));
+            LongFunction<String> usual = cluster.rows;
+            cluster.rows = window -> sites.containsKey(window - START) ? "[]" : usual.apply(window);
+            cluster.notes = window -> sites.get(window.window() - START) instanceof List<String> some
+                    ? new ResultWindow(window.window(), 0, some, window.rowsJson())
+                    : window;
+            cluster.next = START + 1000;
+            cluster.start("a");
+            Path day = directory.resolve("a/results/pings/window_date=2027-01-01");
+            await(() -> Files.exists(day));
+            cluster.next = START + 8200;
+            await(() -> Stream.of(day.toFile().list()).anyMatch(name -> name.startsWith(START + "-" + (START + 7200))));
+            for (long second : List.of(2, 3, 4, 5, 1999, 2000, 2001))
+                assertThat(remarks(
+                                        cluster,
+                                        "SELECT count(*) FROM pings WHERE window_time = to_timestamp("
+                                                + (START + second) + ")")
+                                .leftOutSites())
+                        .as("second %d", second)
+                        .isEqualTo(sites.getOrDefault(second, List.of()));
+        }
+    }
+
     private static void assertNotesAreTold(TestCluster cluster) {
         List<String> none = List.of(), pings = List.of("pings");
         assertThat(remarks(cluster, "SELECT sum(n) FROM pings WHERE" + UNTIL.formatted(3)))

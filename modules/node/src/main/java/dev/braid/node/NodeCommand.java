@@ -44,7 +44,7 @@ public final class NodeCommand implements Tool {
         Successor successor = handover == null ? null : new Successor(handover, data);
         var releases = new StagedReleases(
                 List.of("node", "--cluster", clusterFile.toString(), "--name", name, "--data", data.toString()),
-                successor == null ? null : successor.takeOver(() -> readFile().bind(self), warmUp));
+                successor == null ? null : successor.takeOver(this::checkStart, warmUp));
         ClusterFile cluster = readFile();
         var lastWords = new LastWords(data);
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
@@ -60,6 +60,13 @@ public final class NodeCommand implements Tool {
             node.awaitStop();
         }
         return 0;
+    }
+
+    ClusterFile.Bind checkStart() throws IOException {
+        var self = new NodeId(name);
+        ClusterFile cluster = readFile();
+        Endpoints.of(cluster, self);
+        return cluster.bind(self);
     }
 
     private ClusterFile readFile() throws IOException {

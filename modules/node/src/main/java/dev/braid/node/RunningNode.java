@@ -4,7 +4,6 @@ import dev.braid.api.Api;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
-import dev.braid.cluster.SecretPermissions;
 import dev.braid.control.Control;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
@@ -24,7 +23,6 @@ import dev.braid.history.sites.LiveCluster;
 import dev.braid.ingest.Ingest;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HeapToucher;
-import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Niceness;
 import dev.braid.node.shell.RealHost;
@@ -36,7 +34,6 @@ import dev.braid.platform.Platform;
 import dev.braid.platform.Releases;
 import dev.braid.platform.Warning;
 import dev.braid.tables.Caller;
-import dev.braid.wire.MalformedException;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -90,14 +87,10 @@ public final class RunningNode implements AutoCloseable {
         this.data = data;
         secretsInUse = cluster.secrets();
         warmUp = shell.warmUp();
-        InetSocketAddress peerAddress = resolve(cluster.bind(self).peer());
-        InetSocketAddress httpAddress =
-                resolveForTokens("HTTP", cluster.bind(self).http());
-        closeSecrets();
-        Certificate certificate = cluster.tls() == null ? null : new Certificate(cluster.tls());
-        postgres = cluster.bind(self).postgres() instanceof String address
-                ? new PostgresServer(resolveForTokens("PostgreSQL", address))
-                : null;
+        Endpoints endpoints = Endpoints.of(cluster, self);
+        InetSocketAddress peerAddress = endpoints.peer(), httpAddress = endpoints.http();
+        Certificate certificate = endpoints.certificate();
+        postgres = endpoints.postgres() instanceof InetSocketAddress address ? new PostgresServer(address) : null;
         loop = new NettyLoop(shell.sockets(), shell.fatal());
         uncounted = new UncountedHeap(loop.heap());
         try {
@@ -197,7 +190,7 @@ public final class RunningNode implements AutoCloseable {
                     loop,
                     List.of(secretFile),
                     () -> {
-                        closeSecrets();
+                        Endpoints.closeSecrets(cluster);
                         return SecretFile.read(secretFile);
                     },
                     secrets -> {
@@ -212,7 +205,7 @@ public final class RunningNode implements AutoCloseable {
                     loop,
                     certificate.files(),
                     () -> {
-                        closeSecrets();
+                        Endpoints.closeSecrets(cluster);
                         return certificate.load();
                     },
                     certificate::use));
@@ -272,20 +265,10 @@ public final class RunningNode implements AutoCloseable {
         return started;
     }
 
-    private void closeSecrets() throws IOException {
-        for (Path file : cluster.secretFiles())
-            if (SecretPermissions.closeIfExposed(file))
-                LOG.warn(
-                        "Every user of this machine could read {}, so their access has been taken away."
-                                + " If one of them may have read it, change it",
-                        file);
-    }
-
     private List<Warning> warnings(NodeCore member) {
         var warnings = new ArrayList<>(member.warnings());
         if (alerts != null) warnings.addAll(alerts.warnings());
         warnings.addAll(servicesWarnings());
-        watches.forEach(watch -> warnings.addAll(watch.warnings()));
         return warnings;
     }
 
@@ -294,6 +277,7 @@ public final class RunningNode implements AutoCloseable {
         var warnings = new ArrayList<Warning>();
         if (history instanceof History open) warnings.addAll(open.warnings());
         if (servedGateway != null) warnings.addAll(servedGateway.warnings());
+        watches.forEach(watch -> warnings.addAll(watch.warnings()));
         return warnings;
     }
 
@@ -312,21 +296,5 @@ public final class RunningNode implements AutoCloseable {
         if (!bound.isSuccess())
             throw new IOException("can't listen on " + address.getHostString() + ":" + address.getPort() + ": "
                     + bound.cause().getMessage());
-    }
-
-    private InetSocketAddress resolveForTokens(String protocol, String address) throws IOException {
-        InetSocketAddress resolved = resolve(address);
-        if (cluster.tls() == null
-                && !cluster.plaintextHttp()
-                && !resolved.getAddress().isLoopbackAddress())
-            throw new MalformedException("plain " + protocol + " on " + address + " would show tokens to the"
-                    + " network; set tls in the cluster file, or plaintext_http: true, or use a loopback address");
-        return resolved;
-    }
-
-    private static InetSocketAddress resolve(String address) throws IOException {
-        InetSocketAddress resolved = HostPort.resolve(address);
-        if (resolved.isUnresolved()) throw new IOException("can't listen on " + address + ": the name is unknown");
-        return resolved;
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -57,6 +58,18 @@ class TlsTest {
             node.addWindows(1, rows);
             assertThat(stream.event("window")).endsWith(rows + "}");
         }
+    }
+
+    @Test
+    void aStandbyRefusesWhatWouldEndAStart() throws Exception {
+        writeCertificate(directory, newIdentity(directory, "renewed", 90));
+        writeKey(directory, newIdentity(directory, "former", 90));
+        var command = new NodeCommand();
+        command.clusterFile = Objects.requireNonNull(
+                TestNode.clusterFile(directory, "tls: {certificate: tls.crt, key: tls.key}", "http: '127.0.0.1:1'")
+                        .file());
+        command.name = "ams-1";
+        assertThatThrownBy(command::checkStart).hasMessageContaining("tls.key");
     }
 
     @Test

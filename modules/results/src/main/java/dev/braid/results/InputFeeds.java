@@ -36,9 +36,13 @@ final class InputFeeds {
             return chain() instanceof VersionChain chain ? chain.holdUps() : HoldUps.UNKNOWN;
         }
 
-        /** As {@link ResultSeries#read}. */
+        boolean hasLost(long window) {
+            return chain() instanceof VersionChain chain && chain.hasLost(window);
+        }
+
+        /** As {@link ResultSeries#read}, but with empty windows for a gap. */
         void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
-            if (chain() instanceof VersionChain chain) chain.read(from, reply, gone);
+            if (chain() instanceof VersionChain chain) chain.readAsInput(from, reply, gone);
             else gone.run();
         }
 

@@ -51,12 +51,24 @@ final class InputMarks {
                         () -> loop.defer(() -> {
                             isReading = false;
                             if (isClosed) return;
-                            gone.accept(window);
-                            loop.schedule(RETRY_NANOS, retry);
+                            if (feed.hasLost(next)) {
+                                skipLost(end);
+                                retry.run();
+                            } else {
+                                gone.accept(window);
+                                loop.schedule(RETRY_NANOS, retry);
+                            }
                         }));
                 waits[0] = true;
             }
             return next >= end;
+        }
+
+        /** The reader's replicas may well have had these windows. What they said is lost with them, so any of it may be lacking. */
+        private void skipLost(long end) {
+            for (; next < end && feed.hasLost(next); next++)
+                marks.add(next, new ResultMarks(true, List.of()), 0, read.columns());
+            missingSources = 0;
         }
 
         private void add(ResultWindow result) {

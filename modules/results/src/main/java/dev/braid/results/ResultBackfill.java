@@ -1,5 +1,7 @@
 package dev.braid.results;
 
+import dev.braid.catalog.Query;
+import dev.braid.catalog.ResultGap;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private int turn;
     private long filledBefore;
     private long lostBefore;
+    private long unnotedGapFrom = Query.OPEN;
 
     ResultBackfill(ResultsContext context, VersionResults version, ResultStore results, ExpiryMark expired) {
         this.expired = expired;
@@ -54,6 +58,23 @@ final class ResultBackfill implements FrameReceiver.Listener {
     /** Some window below this one is held nowhere and can't be computed again. */
     long lostBefore() {
         return lostBefore;
+    }
+
+    /** Where a gap begins that readers wait for the catalog to note, or {@link Query#OPEN}. */
+    long unnotedGapFrom() {
+        return unnotedGapFrom;
+    }
+
+    /** True if that wait has just ended. The windows past the gap's agreed end are then looked for again. */
+    boolean settleGap() {
+        if (unnotedGapFrom == Query.OPEN) return false;
+        Optional<ResultGap> noted = version.query().lineage().gapAt(unnotedGapFrom);
+        if (noted.isEmpty()
+                && version.mayBeginAGap(unnotedGapFrom)
+                && context.finalStage(version.query(), unnotedGapFrom) != null) return false;
+        noted.ifPresent(gap -> lostBefore = filledBefore = gap.endWindow());
+        unnotedGapFrom = Query.OPEN;
+        return true;
     }
 
     void fetch(long window, Consumer<List<ResultWindow>> reply, Runnable gone) {
@@ -193,12 +214,23 @@ final class ResultBackfill implements FrameReceiver.Listener {
             return true;
         }
         if ((running && !beyondRecomputing) || !(allLack || forgone)) return false;
+        if (running && unnotedGapFrom == Query.OPEN) {
+            long first = sought;
+            while (first > version.oldestKept() && !version.accountsFor(first - 1)) first--;
+            if (version.mayBeginAGap(first)) {
+                // What is lost ends all reading before it, so the hole's beginning is settled first.
+                if (first < sought) fetch(first, _ -> {}, () -> {});
+                if (first < sought || !allLack) return first < sought;
+                unnotedGapFrom = first;
+            }
+        }
         long end = results.stretchEnd(
                 false, sought + 1, allLack ? version.next() : Math.min(version.next(), expired.before()));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         if (sought < version.query().timeline().computedFrom())
             end = Math.min(end, version.query().timeline().computedFrom());
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
+        if (version.query().lineage().gapAt(sought).orElse(null) instanceof ResultGap gap) end = gap.endWindow();
         lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
         stop();
         step();

@@ -75,13 +75,14 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
         var touched = new LinkedHashSet<>(feeds.values());
         for (Kept old : List.copyOf(kept.values())) {
             touched.add(old.chain());
+            if (!serving) old.chain().stopServing();
             if (!queries.containsKey(old.version().query().id())) forget(old);
         }
         // Listeners run only once every version is in its chain, or one that has just ended would look dropped.
-        Set<String> read = catalog.queriesRead();
+        Map<String, Long> neededFrom = serving ? catalog.resultsNeededFrom() : Map.of();
         for (Query query : queries.values()) {
             VersionResults version = versionOf(query);
-            version.keepForReaders(read.contains(query.name()));
+            version.keepForReaders(neededFrom.getOrDefault(query.name(), Query.OPEN));
             version.learn(query);
         }
         holdForHistory();
@@ -144,8 +145,13 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
         for (Kept each : kept.values()) {
             VersionResults version = each.version();
             boolean held = version.query().holdWindow() != Query.OPEN;
-            standings.add(
-                    new Standing(version.query().id(), version.next(), version.safeBefore(), held, version.failure()));
+            standings.add(new Standing(
+                    version.query().id(),
+                    version.next(),
+                    version.safeBefore(),
+                    held,
+                    version.failure(),
+                    version.unnotedGap()));
         }
         return standings;
     }
@@ -181,7 +187,8 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
             chain = new VersionChain();
             chain.watch(() -> context.inputs.changed(query.name()));
         }
-        var version = new VersionResults(context, query, new QueryCode(query, compiler), chain::changed);
+        var version =
+                new VersionResults(context, query, new QueryCode(query, compiler), chain::changed, chain::accountsFor);
         chain.add(version);
         feeds.put(query.name(), chain);
         kept.put(query.id(), new Kept(version, chain));

@@ -4,6 +4,7 @@ import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
 import dev.braid.operators.ResultMarks;
 import dev.braid.operators.TenantLayout;
+import dev.braid.operators.plan.QueryPlan;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public record ResultWindow(
 
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
         this(window, missingSources, leftOutSites, rowsJson, 0, false, 0, null, Schema.of());
+    }
+
+    /** What readers get for a window in a gap. */
+    static ResultWindow skipped(long window, QueryPlan plan) {
+        return new ResultWindow(window, 0, List.of(), NO_ROWS, 0, true, plan.latenessWindows(), null, plan.output());
     }
 
     public ResultMarks marks() {

@@ -1,5 +1,6 @@
 package dev.braid.results;
 
+import dev.braid.catalog.ResultGap;
 import dev.braid.platform.Warning;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -14,13 +15,19 @@ public interface Results {
      * @param safeBeforeWindow the version's results below it are synced on this node
      * @param held whether it knows that the version is ending, and so will pass neither its hold nor {@code nextWindow}
      * @param failure why the query must stop, if it must
+     * @param gap windows that no console node has had, and that the catalog has yet to note for the version's readers
      */
     record Standing(
             long query,
             long nextWindow,
             long safeBeforeWindow,
             boolean held,
-            @Nullable String failure) {}
+            @Nullable String failure,
+            @Nullable ResultGap gap) {
+        public Standing(long query, long nextWindow, long safeBeforeWindow, boolean held, @Nullable String failure) {
+            this(query, nextWindow, safeBeforeWindow, held, failure, null);
+        }
+    }
 
     /** Null if there is no such query, or this node's site has no consoles. */
     @Nullable

@@ -73,7 +73,7 @@ final class ResultsContext {
         var rest = new ArrayList<NodeId>();
         for (Node mate : here.nodes()) if (!mate.id().equals(self)) first.add(mate.id());
         for (Site site : catalog.topology().nearestTo(here)) {
-            if (!site.consoles()) continue;
+            if (!site.consoles() || catalog.isRetired(site.name())) continue;
             int chosen = Math.floorMod(self.code(), site.nodes().size());
             for (int i = 0; i < site.nodes().size(); i++)
                 (i == chosen ? first : rest).add(site.nodes().get(i).id());

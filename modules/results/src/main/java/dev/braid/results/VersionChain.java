@@ -15,6 +15,7 @@ final class VersionChain implements ResultSeries {
     private final List<VersionResults> versions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private long expiredBefore;
+    private String emptyBecause = DROPPED;
 
     /** Whether a version takes over exactly where this chain ends. */
     boolean continuesWith(Query query) {
@@ -32,6 +33,11 @@ final class VersionChain implements ResultSeries {
     void remove(VersionResults version) {
         versions.remove(version);
         expiredBefore = Math.max(expiredBefore, version.next());
+    }
+
+    /** The query may well run on. */
+    void stopServing() {
+        emptyBecause = "this node no longer serves consoles; go on at another";
     }
 
     boolean isEmpty() {
@@ -75,7 +81,7 @@ final class VersionChain implements ResultSeries {
 
     @Override
     public @Nullable String endedBecause() {
-        if (versions.isEmpty()) return DROPPED;
+        if (versions.isEmpty()) return emptyBecause;
         VersionResults current = current();
         // A later text may take over at the failure.
         if (!current.complete()) return current.equals(versions.getLast()) ? current.failure() : null;
@@ -93,6 +99,25 @@ final class VersionChain implements ResultSeries {
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
         if (holderOf(from) instanceof VersionResults version) version.read(from, reply, gone);
         else gone.run();
+    }
+
+    void readAsInput(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        if (giverOf(from) instanceof VersionResults version) version.readAsInput(from, reply, gone);
+        else gone.run();
+    }
+
+    boolean hasLost(long window) {
+        return giverOf(window) instanceof VersionResults version && version.hasLost(window);
+    }
+
+    boolean accountsFor(long window) {
+        return giverOf(window) instanceof VersionResults version && version.accountsFor(window);
+    }
+
+    private @Nullable VersionResults giverOf(long window) {
+        for (VersionResults version : versions)
+            if (window >= version.query().firstWindow() && window < version.next()) return version;
+        return null;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.ResultGap;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
@@ -12,12 +13,15 @@ import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a query at a console node. Its newest window never waits for older ones that the node lacks. */
@@ -49,6 +53,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private final ResultBackfill backfill;
     private final ExpiryMark expired;
     private final Runnable changed;
+    private final LongPredicate chainAccountsFor;
     private final WaitLog waits = new WaitLog();
     private final long startNanos;
     private final long nextAtStart;
@@ -57,6 +62,9 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** A peer asks again whether or not an answer is coming, so it gets one large answer at a time. */
     private final Set<Asker> beingAnswered = new HashSet<>();
+
+    /** Readers' reads that wait for the catalog to note a gap. */
+    private final List<Runnable> awaitingGap = new ArrayList<>();
 
     private Query query;
     private @Nullable FrameReceiver receiver;
@@ -71,13 +79,15 @@ final class VersionResults implements FrameReceiver.Listener {
     private long troubleMillis;
     private long skipWindows = 1;
     private int turn;
-    private boolean hasReaders;
+    private long readFrom = Query.OPEN;
     private boolean located;
     private boolean hasHeardRecent;
     private boolean overran;
     private boolean closed;
 
-    VersionResults(ResultsContext context, Query query, QueryCode code, Runnable changed) {
+    VersionResults(
+            ResultsContext context, Query query, QueryCode code, Runnable changed, LongPredicate chainAccountsFor) {
+        this.chainAccountsFor = chainAccountsFor;
         this.context = context;
         this.query = query;
         this.code = code;
@@ -133,8 +143,30 @@ final class VersionResults implements FrameReceiver.Listener {
     }
 
     /** Other queries' input expires as batches do, when the catalog says that nothing needs it. */
-    void keepForReaders(boolean has) {
-        hasReaders = has;
+    void keepForReaders(long from) {
+        readFrom = from;
+    }
+
+    /** Whether this node has a window, or the catalog says that it was never given. */
+    boolean accountsFor(long window) {
+        return (window < next && results.store.has(window))
+                || query.lineage().gapAt(window).isPresent();
+    }
+
+    /** Whether readers need a window, and this node had come right up to it. If no node has it, it was then never given, and not given and lost. */
+    boolean mayBeginAGap(long window) {
+        return window >= readFrom && !accountsFor(window) && chainAccountsFor.test(window - 1);
+    }
+
+    @Nullable
+    ResultGap unnotedGap() {
+        long first = backfill.unnotedGapFrom();
+        return first == Query.OPEN ? null : new ResultGap(first, results.stretchEnd(false, first, next));
+    }
+
+    /** Whether a window that has not expired can't be had. */
+    boolean hasLost(long window) {
+        return window >= expiredBefore() && window < backfill.lostBefore();
     }
 
     boolean awaitsHistory() {
@@ -142,8 +174,7 @@ final class VersionResults implements FrameReceiver.Listener {
     }
 
     private long expiredBefore() {
-        long neededFrom = hasReaders ? context.dataflow().catalog().safeBeforeWindow() : Long.MAX_VALUE;
-        return Math.min(pastRetentionBefore(), Math.min(heldFrom, neededFrom));
+        return Math.min(pastRetentionBefore(), Math.min(heldFrom, readFrom));
     }
 
     /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
@@ -203,6 +234,7 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** Brings its subscription into line with the catalog, which may release windows that were held. */
     void follow() {
+        if (backfill.settleGap()) resumeReads();
         Producer stage = context.finalStage(query, next);
         if (stage == null || complete() || failure != null) {
             closeReceiver();
@@ -220,6 +252,36 @@ final class VersionResults implements FrameReceiver.Listener {
             if (windows.isEmpty()) backfill.fetch(from, reply, gone);
             else reply.accept(windows);
         });
+    }
+
+    /** As another query reads it. A gap ends what consoles can read, but a reader's tables need the windows on both sides. */
+    void readAsInput(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        if (query.lineage().gapAt(from).orElse(null) instanceof ResultGap gap) {
+            reply.accept(LongStream.range(from, Math.min(gap.endWindow(), from + CATCH_UP_WINDOWS))
+                    .mapToObj(window -> ResultWindow.skipped(window, query.plan()))
+                    .toList());
+            return;
+        }
+        Runnable again = () -> readAsInput(from, reply, gone);
+        Consumer<List<ResultWindow>> upToAGap = windows -> {
+            List<ResultWindow> given = windows.stream()
+                    .takeWhile(each -> query.lineage().gapAt(each.window()).isEmpty())
+                    .toList();
+            if (given.isEmpty()) again.run();
+            else reply.accept(given);
+        };
+        if (closed || from < expiredBefore()) gone.run();
+        else
+            read(from, upToAGap, () -> {
+                if (query.lineage().gapAt(from).isPresent()) again.run();
+                else if (!closed && from >= backfill.unnotedGapFrom()) awaitingGap.add(again);
+                else gone.run();
+            });
+    }
+
+    private void resumeReads() {
+        List.copyOf(awaitingGap).forEach(context.loop::defer);
+        awaitingGap.clear();
     }
 
     long bytesToLoad(long from) {
@@ -315,6 +377,7 @@ final class VersionResults implements FrameReceiver.Listener {
         closed = true;
         closeReceiver();
         backfill.close();
+        resumeReads();
         results.close();
     }
 

@@ -168,10 +168,12 @@ final class Declarations {
                 Relation query = bind(select);
                 QueryOptions options = readable.optionsOf(query.rel(), asked, statement)
                         .withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
-                Planner.DeclaredQuery declared = queryPlans.declare(
-                        statement,
-                        query,
-                        rel -> plan(query, rel, select, rankingMode).with(options)).reading(readable.seenBy(query.rel()));
+                Planner.DeclaredQuery declared = queryPlans
+                        .declare(
+                                statement,
+                                query,
+                                rel -> plan(query, rel, select, rankingMode).with(options))
+                        .reading(readable.seenBy(query.rel()));
                 if (!exists.test(declared)) TimeBounds.check(query.rel(), select.at(), startMillis);
                 readable.add(declared);
                 return declared;

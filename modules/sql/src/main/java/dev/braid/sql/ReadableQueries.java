@@ -1,6 +1,5 @@
 package dev.braid.sql;
 
-import java.util.SortedMap;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.Planner;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 

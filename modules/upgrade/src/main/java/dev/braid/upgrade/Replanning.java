@@ -1,8 +1,5 @@
 package dev.braid.upgrade;
 
-import dev.braid.wire.Digest;
-import java.util.Collections;
-import java.util.SortedMap;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
@@ -20,14 +17,17 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Formats;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -72,7 +72,7 @@ final class Replanning {
                     StopReasons.stateLost(
                             "an earlier release stored its table and another under one name, so their rows may be mixed"));
         stored.existingQueries().forEach(this::bindReads);
-List<Query> running = stored.existingQueries().stream()
+        List<Query> running = stored.existingQueries().stream()
                 .filter(query -> QueryLife.of(draft, query.name()) == QueryLife.RUNNING)
                 .toList();
         for (Query query : running) if (!query.isRegionalFeed() && !stops.containsKey(query.name())) plan(query);
@@ -83,29 +83,35 @@ List<Query> running = stored.existingQueries().stream()
     }
 
     /** Stopped readers too, whose mends and backups need it. */
-private void bindReads(Query query) {
-    Digest key = Definitions.key(query);
-    Definitions definitions = stored.definitions();
-    if (query.plan().queriesRead().isEmpty() || definitions.reads().containsKey(key)) return;
-    int place = definitions.bindings().getOrDefault(key, definitions.all().size());
-    List<String> earlier = definitions.texts(definitions.reached(outliner.of(query.sql()).mentions(), place, outliner));
-    StoredReads.find(stored, query, results -> (Planner.DeclaredQuery) planner.reading(results).plan(earlier, query.sql()).getFirst())
-        .ifPresent(reads -> draft.definitions = draft.definitions.reading(key, reads));
-}
+    private void bindReads(Query query) {
+        Digest key = Definitions.key(query);
+        Definitions definitions = stored.definitions();
+        if (query.plan().queriesRead().isEmpty() || definitions.reads().containsKey(key)) return;
+        int place = definitions.bindings().getOrDefault(key, definitions.all().size());
+        List<String> earlier =
+                definitions.texts(definitions.reached(outliner.of(query.sql()).mentions(), place, outliner));
+        StoredReads.find(stored, query, results -> (Planner.DeclaredQuery)
+                        planner.reading(results).plan(earlier, query.sql()).getFirst())
+                .ifPresent(reads -> draft.definitions = draft.definitions.reading(key, reads));
+    }
 
-private void plan(Query query) {
-        SortedMap<String, Planner.Results> reads = draft.definitions.reads().getOrDefault(Definitions.key(query), Collections.emptySortedMap());
-if (reads.isEmpty() && !query.plan().queriesRead().isEmpty()) {
-    notes.accept(query.name() + " keeps its stored plan, since nothing says which columns of its inputs it was planned on");
-    add(query, query.plan(), true);
-    return;
-}
-switch (StoredText.plan(planner.reading(reads.isEmpty() ? stored.results() : reads), outliner, stored.definitions(), query)) {
+    private void plan(Query query) {
+        SortedMap<String, Planner.Results> reads =
+                draft.definitions.reads().getOrDefault(Definitions.key(query), Collections.emptySortedMap());
+        if (reads.isEmpty() && !query.plan().queriesRead().isEmpty()) {
+            notes.accept(query.name()
+                    + " keeps its stored plan, since nothing says which columns of its inputs it was planned on");
+            add(query, query.plan(), true);
+            return;
+        }
+        switch (StoredText.plan(
+                planner.reading(reads.isEmpty() ? stored.results() : reads), outliner, stored.definitions(), query)) {
             case StoredText.Wrong(String reason) -> stops.put(query.name(), reason);
             case StoredText.Planned(QueryPlan plan, int place, boolean isAsStored) -> {
                 draft.definitions = draft.definitions
                         .binding(Definitions.key(query), place)
-                        .binding(Definitions.key(query.sql(), plan), place).reading(Definitions.key(query.sql(), plan), reads);
+                        .binding(Definitions.key(query.sql(), plan), place)
+                        .reading(Definitions.key(query.sql(), plan), reads);
                 if (TableChoice.problemWithTables(query.name(), plan) instanceof String problem)
                     stops.put(query.name(), problem);
                 else add(query, plan, isAsStored);

@@ -134,7 +134,8 @@ final class StoredReads {
         for (ResultInput read : ResultInput.all(reader.plan())) {
             if (!read.query().equals(input)) continue;
             int place = merged.size();
-            for (Field field : read.columns().fields().subList(1, read.columns().size()).reversed()) {
+            for (Field field :
+                    read.columns().fields().subList(1, read.columns().size()).reversed()) {
                 if (merged.contains(field)) place = merged.indexOf(field);
                 else merged.add(place, field);
             }

@@ -4,11 +4,13 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.wire.Formats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,9 @@ public final class Upgrade {
     static final int FIRST_NUMBERED = 4;
 
     private static final int MOST_TRIES = 3;
+
+    /** For the step's own small files, and for whole blocks. */
+    private static final long SPARE_BYTES = 1 << 20;
 
     private final Changes changes;
 
@@ -73,6 +78,7 @@ public final class Upgrade {
         for (int tries = 1; ; tries++)
             try {
                 Upgrade upgrade = prepare(directory, planner);
+                if (format < Formats.STORAGE) upgrade.checkRoom(directory);
                 return format < Formats.STORAGE
                         ? upgrade.notes().stream()
                                 .sorted(Comparator.comparing(note -> note.endsWith(Replanning.ROUTINE)))
@@ -81,6 +87,21 @@ public final class Upgrade {
             } catch (NoSuchFileException | UncheckedIOException expiredMeanwhile) {
                 if (tries == MOST_TRIES) throw expiredMeanwhile;
             }
+    }
+
+    private void checkRoom(Path directory) throws IOException {
+        long needed = changes.files.values().stream()
+                        .mapToLong(content -> content.length)
+                        .sum()
+                + SPARE_BYTES;
+        // The catalog's folder may be a link to another volume.
+        for (Path folder : Stream.concat(
+                        Stream.of(directory),
+                        changes.files.keySet().stream()
+                                .map(name -> directory.resolve(name).getParent()))
+                .toList())
+            if (Files.getFileStore(folder).getUsableSpace() < needed)
+                throw new Refused(directory, new Obstacle("the step needs " + needed + " free bytes in " + folder));
     }
 
     /** It writes nothing. */

@@ -25,7 +25,10 @@ import java.util.stream.Stream;
  * @param bindings for a query's {@link #key}, how many definitions it was planned on. Queries made by 0.3 or earlier have none.
  * @param reads for a reader's key, the other queries as it was planned on them. They may have gained and lost columns since.
  */
-public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindings, SortedMap<Digest, SortedMap<String, Planner.Results>> reads) {
+public record Definitions(
+        List<Definition> all,
+        SortedMap<Digest, Integer> bindings,
+        SortedMap<Digest, SortedMap<String, Planner.Results>> reads) {
     public static final Definitions NONE = new Definitions(List.of(), Collections.emptySortedMap());
 
     /** For queries that read no others. */
@@ -130,11 +133,11 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         var needed = new BitSet();
         mark(needed, all.stream().map(Definition::name).toList(), all.size());
         var bound = new TreeMap<Digest, Integer>();
-var read = new TreeMap<Digest, SortedMap<String, Planner.Results>>();
+        var read = new TreeMap<Digest, SortedMap<String, Planner.Results>>();
         for (Query query : queries) {
             Collection<String> names = outliner.of(query.sql()).mentions();
             Digest key = key(query);
-if (reads.containsKey(key)) read.put(key, reads.get(key));
+            if (reads.containsKey(key)) read.put(key, reads.get(key));
             if (bindings.get(key) instanceof Integer place) {
                 mark(needed, names, place);
                 bound.put(key, place);

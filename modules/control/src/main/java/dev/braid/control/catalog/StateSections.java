@@ -1,7 +1,5 @@
 package dev.braid.control.catalog;
 
-import dev.braid.operators.plan.Planner;
-import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.braid.catalog.Catalog;
@@ -18,6 +16,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -50,7 +50,7 @@ public final class StateSections {
 
     private record Binding(Digest query, int place) {}
 
-private record Reads(Digest query, SortedMap<String, Planner.Results> results) {}
+    private record Reads(Digest query, SortedMap<String, Planner.Results> results) {}
 
     private final Sections sections;
     private final @Nullable Topology earlier;
@@ -92,8 +92,12 @@ private record Reads(Digest query, SortedMap<String, Planner.Results> results) {
                 state.definitions().bindings().entrySet().stream()
                         .map(bound -> new Binding(bound.getKey(), bound.getValue()))
                         .toList());
-        parts.put("reads", state.definitions().reads().entrySet().stream().map(bound -> new Reads(bound.getKey(), bound.getValue())).toList());
-parts.put("draining", state.draining());
+        parts.put(
+                "reads",
+                state.definitions().reads().entrySet().stream()
+                        .map(bound -> new Reads(bound.getKey(), bound.getValue()))
+                        .toList());
+        parts.put("draining", state.draining());
         parts.put("suspended", state.suspendedSites());
         parts.put("moves", state.moves());
         parts.put("handovers", state.handovers());
@@ -157,8 +161,8 @@ parts.put("draining", state.draining());
         var bindings = new TreeMap<Digest, Integer>();
         for (Binding binding : list("bindings", Binding.class)) bindings.put(binding.query(), binding.place());
         var reads = new TreeMap<Digest, SortedMap<String, Planner.Results>>();
-for (Reads bound : list("reads", Reads.class)) reads.put(bound.query(), bound.results());
-return new ClusterState(
+        for (Reads bound : list("reads", Reads.class)) reads.put(bound.query(), bound.results());
+        return new ClusterState(
                 catalog(version),
                 one("placer", NodeId.class),
                 one("next-id", Long.class),

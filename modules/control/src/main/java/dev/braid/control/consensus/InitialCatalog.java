@@ -8,7 +8,6 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.SliceOrder;
@@ -71,9 +70,8 @@ public final class InitialCatalog {
                 earliest = Math.min(earliest, firstWindow - query.plan().latenessWindows());
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query) {
-                draft.definitions = draft.definitions.binding(
-                        query,
-                        draft.definitions.all().size());
+                draft.definitions =
+                        draft.definitions.binding(query, draft.definitions.all().size());
                 long first = firstWindow - headStart(query.plan());
                 draft.keepInput(query.plan(), first);
                 draft.queries.add(TableChoice.withEmptyTables(

@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.catalog.ResultGap;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.upgrade.Readiness;
@@ -53,6 +54,10 @@ final class ReportCodec {
                     .varint(standing.safeBeforeWindow())
                     .bool(standing.held());
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
+            Fields.writeOptional(
+                    out,
+                    standing.gap(),
+                    (_, gap) -> out.varint(gap.firstWindow()).varint(gap.endWindow()));
         });
         Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
         out.varint(report.stallMillis())
@@ -109,7 +114,12 @@ final class ReportCodec {
                         Fields.readOptional(in, ReportCodec::readGaps),
                         readMap(in, WireReader::text, ReportCodec::readGaps)));
         List<Results.Standing> standings = in.list(_ -> new Results.Standing(
-                in.varint(), in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text)));
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.bool(),
+                Fields.readOptional(in, WireReader::text),
+                Fields.readOptional(in, _ -> new ResultGap(in.varint(), in.varint()))));
         NodeReport.Details details = Fields.readOptional(in, ReportCodec::readDetails);
         long stallMillis = in.varint();
         long heapBytes = in.varint();

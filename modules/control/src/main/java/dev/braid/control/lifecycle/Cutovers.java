@@ -91,7 +91,9 @@ final class Cutovers {
 
     /** Whether a version reads results, and at most one node fails to obey. That one takes them only from others: see {@link Dataflow}. */
     private static boolean starvesALoneNode(ClusterState state, Query version, Predicate<NodeId> obeys) {
-        List<Node> nodes = state.topology().nodes();
+        List<Node> nodes = state.topology().nodes().stream()
+                .filter(node -> !state.isRemoved(node.site()))
+                .toList();
         return !version.plan().queriesRead().isEmpty()
                 && nodes.stream().filter(node -> !obeys.test(node.id())).count() <= 1
                 && nodes.stream()

@@ -44,8 +44,11 @@ public final class Readers {
             if (QueryGraph.mismatch(name, plan, input, coming.plan()) != null)
                 throw new Refusal(
                         409,
-                        input + " is being replaced by a text that " + name
-                                + " can't read as it stands; try again shortly");
+                        input
+                                + (draft.queries.contains(coming)
+                                        ? " has a text that " + name + " can't read as it stands"
+                                        : " is being replaced by a text that " + name
+                                                + " can't read as it stands; try again shortly"));
         }
         QueryGraph graph = state.queryGraph().add(name, plan);
         for (Query text : lasting(draft, _ -> false)) graph.add(text.name(), text.plan());

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Ends the handovers that an upgrade has left. Each is a renewal of its version, as if that had always had the new plan and tables. */
 final class Replans {
@@ -33,7 +34,7 @@ final class Replans {
         this.view = view;
     }
 
-    /** The stored plan must not go on, so a query whose new one can't begin is stopped. */
+    /** The stored plan must not go on, so a query whose new one can't begin is stopped, unless that may pass with a fault. */
     void advance(ClusterState state, Draft draft) {
         for (Handover handover : state.handovers()) {
             if (!handover.isReplan()) continue;
@@ -42,6 +43,7 @@ final class Replans {
                     || !(draft.attempt(
                                     "replanning " + handover.name(), () -> end(state, draft, handover, end.getAsLong()))
                             instanceof Fault fault)) continue;
+            if (awaitsSilentNode(state, handover)) blockedSinceNanos.remove(handover.name());
             long since = blockedSinceNanos.computeIfAbsent(handover.name(), _ -> loop.nanos());
             if (loop.nanos() - since < PATIENCE_NANOS) continue;
             var stop = new Handover.Stop("its plan could not be renewed at the upgrade: "
@@ -50,6 +52,20 @@ final class Replans {
                     draft.handovers.indexOf(handover),
                     new Handover(handover.name(), stop, handover.earliestEnd(), true, draft.version));
         }
+    }
+
+    /** Whether a node that has some of a query's tables or input is out of reach, and nobody has given up on its site. */
+    private boolean awaitsSilentNode(ClusterState state, Handover handover) {
+        return state.chain(handover.name()).stream()
+                .flatMap(version -> Stream.concat(
+                        version.tables().stream()
+                                .flatMap(use -> use.checkpoints().stream())
+                                .flatMap(checkpoint -> checkpoint.holders().stream()),
+                        state.inputsOf(version).trios().stream().flatMap(trio -> trio.members().stream())))
+                .filter(state.topology()::contains)
+                .anyMatch(node -> view.report(node) == null
+                        && !state.suspendedSites()
+                                .contains(state.topology().node(node).site()));
     }
 
     private void end(ClusterState state, Draft draft, Handover handover, long end) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Says how much input must be kept. */
@@ -68,9 +69,14 @@ final class Maintenance {
         for (Query query : state.catalog().queriesAndJobs()) {
             // It may take hours to reach the logs, and history has whatever they let go meanwhile.
             if (Lag.replaysHistory(view, state, query)) apart.add(query.id());
-            if (apart.contains(query.id()) || !holdsOnlyItsOwnSites(state, query)) continue;
+            if (apart.contains(query.id())) continue;
+            // A query that reads suspended sites alone may wait for ever, and so may its readers. The results that they
+            // read follow these holds.
+            var held = new TreeSet<>(state.inputsOf(query).awaitedDespite(state.suspendedSites()));
+            if (held.isEmpty()) continue;
             apart.add(query.id());
-            for (String trio : Zones.logs(state.topology(), query.plan()))
+            held.addAll(Zones.logs(state.topology(), query.plan()));
+            for (String trio : held)
                 waiting.computeIfAbsent(trio, _ -> new HashSet<>()).add(query.id());
         }
         long safe = neededFrom(state, query -> !apart.contains(query.id()), keepWindows, fitsFrom);
@@ -135,20 +141,6 @@ final class Maintenance {
     private boolean isSilent(Trio trio) {
         return trio.members().stream().filter(view::isUp).count()
                 <= trio.members().size() / 2;
-    }
-
-    /** A query that reads suspended sites alone may wait for ever, and so may its readers. */
-    private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
-        for (String name : query.plan().queriesRead())
-            if (state.newest(name) instanceof Query input
-                    && input.isOpen()
-                    && query.isOpen()
-                    && holdsOnlyItsOwnSites(state, input)) return true;
-        List<String> trios = Zones.trios(state.topology(), query.plan());
-        return !trios.isEmpty()
-                && trios.stream()
-                        .allMatch(trio -> state.suspendedSites()
-                                .contains(state.topology().trio(trio).site()));
     }
 
     /** The oldest window of input that these versions or their successors may need, or 0 if that isn't known. */

@@ -14,6 +14,7 @@ import dev.braid.control.lifecycle.Pauses;
 import dev.braid.control.lifecycle.PendingScripts;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.RegionalFeeds;
+import dev.braid.control.lifecycle.ResultGaps;
 import dev.braid.control.lifecycle.Sharing;
 import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.ReportGroups;
@@ -85,6 +86,7 @@ public final class Placer {
                 new Pass("noting machines", (state, draft) -> MachineCensus.advance(state, draft, view)),
                 new Pass("sharding trios", (state, draft) -> Sharding.advance(state, draft, view)),
                 new Pass("moving buckets", new BucketMover(view)::advance),
+                new Pass("noting gaps in results", new ResultGaps(view)::advance),
                 new Pass("retiring versions", retirement::advance),
                 new Pass("moving baselines", (state, draft) -> new Baselines(view, state).advance(draft)),
                 new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),

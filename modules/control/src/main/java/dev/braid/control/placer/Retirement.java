@@ -20,6 +20,7 @@ import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.lifecycle.Readers;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Baselines;
+import dev.braid.operators.plan.ResultInput;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.results.Results;
@@ -63,7 +64,8 @@ final class Retirement {
                         && !awaitsHistory(state, query)
                         && !new HandoverJudge(view).mayRunOnUntold(state, query)
                         && state.catalog().keptCheckpoints().stream()
-                                .noneMatch(kept -> kept.partition().query() == query.id())) forget(draft, query.id());
+                                .noneMatch(kept -> kept.partition().query() == query.id()))
+                    forget(state, draft, query.id());
             } else if (query.holdWindow() != Query.OPEN) {
                 endWhereItBrokeOff(state, draft, query);
             } else if (isDelivered(state, query) && hasLeftItsTables(state, query)) {
@@ -97,12 +99,16 @@ final class Retirement {
                 .mapToLong(query -> query.plan().options().retentionWindows())
                 .reduce(draft.keepWindows, Math::max);
         long keptFrom = Math.min(draft.safeBeforeWindow, loop.clock().keptFrom(Windows.of(view.millis()), keepWindows));
-        draft.pastAbsences.removeIf(absence -> absence.span().endWindow() <= keptFrom);
+        // A reader's windows name a site for as long as they look back on its absence.
+        long lookBack = state.catalog().queries().stream()
+                .flatMap(query -> ResultInput.all(query.plan()).stream())
+                .mapToLong(ResultInput::oldest)
+                .sum();
+        draft.pastAbsences.removeIf(absence -> absence.span().endWindow() <= keptFrom - lookBack);
     }
 
     private static boolean awaitsReaders(ClusterState state, Query ended) {
-        return ended.endWindow() > state.catalog().safeBeforeWindow()
-                && state.catalog().queriesRead().contains(ended.name());
+        return ended.endWindow() > state.catalog().resultsNeededFrom().getOrDefault(ended.name(), Query.OPEN);
     }
 
     /** Its windows go with it. After a long stop it can be past the cluster's retention before any history has had them. */
@@ -115,12 +121,13 @@ final class Retirement {
                 || (!gateways.isEmpty() && gateways.stream().allMatch(node -> view.report(node.id()) == null));
     }
 
-    private void forget(Draft draft, long id) {
+    private void forget(ClusterState state, Draft draft, long id) {
         Query ended = draft.queries.stream()
                 .filter(query -> query.id() == id)
                 .findFirst()
                 .orElse(null);
         if (ended == null) return;
+        keepReadersAbsences(state, draft, ended);
         draft.queries.remove(ended);
         List<Query> later = draft.queries.stream()
                 .filter(query -> query.id() > id
@@ -131,6 +138,15 @@ final class Retirement {
         draft.changeVersion(
                 later.getFirst().id(),
                 heir -> TextColumnKind.bequeath(ended, LeftOutSpan.bequeath(ended, heir, keptFrom), keptFrom));
+    }
+
+    /** A reader's kept results may outlive both the version that gave them and those that it read. */
+    private static void keepReadersAbsences(ClusterState state, Draft draft, Query ended) {
+        for (Query reader : state.catalog().queries()) {
+            if (reader.plan().queriesRead().isEmpty()) continue;
+            for (LeftOutSpan span : state.inputsOf(reader).absencesThrough(ended))
+                PastAbsence.add(draft.pastAbsences, span, reader.lineage().firstVersion());
+        }
     }
 
     private static long agesFrom(Query ended) {
@@ -181,8 +197,7 @@ final class Retirement {
     private boolean isFarFromItsEnd(ClusterState state, Query query) {
         return readsSuspendedSite(state, query)
                 || Readers.endedInputOf(state, query) != null
-                || state.queryGraph().below(query.name()).stream()
-                        .flatMap(input -> state.chain(input).stream())
+                || state.inputsOf(query).below().stream()
                         .anyMatch(input -> input.isOpen() && readsSuspendedSite(state, input))
                 || hasFailed(state, query)
                 || Lag.replaysHistory(view, state, query);

@@ -46,11 +46,19 @@ final class FilePacker {
                 + ") TO " + text(job.target()) + " (FORMAT parquet, COMPRESSION " + (isRaw ? "zstd" : "snappy")
                 + ", PARQUET_VERSION "
                 + version + ", ROW_GROUP_SIZE " + GROUP_ROWS
-                + (isRaw
-                        ? ""
-                        : PartialWindows.in(database, job.files(), job.span()).asOption()) + ")");
+                + (isRaw ? "" : footerOption(database, job)) + ")");
         Path target = Path.of(job.target()).toRealPath();
         BlockSums.addTo(target, JobFiles.running().written(target));
         return Answer.NONE;
+    }
+
+    /** The marks of the windows that have no rows would otherwise be lost. */
+    private static String footerOption(Database database, Job.Pack job) throws SQLException, IOException {
+        var entries = new ArrayList<String>();
+        String partial = PartialWindows.in(database, job.files(), job.span()).runs();
+        String leftOut = LeftOutWindows.text(LeftOutWindows.in(database, job.files(), job.span()));
+        if (!partial.isEmpty()) entries.add(PartialWindows.KEY + ": " + text(partial));
+        if (!leftOut.isEmpty()) entries.add(LeftOutWindows.KEY + ": " + text(leftOut));
+        return entries.isEmpty() ? "" : ", KV_METADATA {" + String.join(", ", entries) + "}";
     }
 }

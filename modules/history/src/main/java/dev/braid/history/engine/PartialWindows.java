@@ -13,7 +13,7 @@ import java.util.Objects;
  * @param runs as in {@code 10-13,20-21}, each without its end
  */
 record PartialWindows(String runs) {
-    private static final String KEY = "braid_partial_windows";
+    static final String KEY = "braid_partial_windows";
 
     static PartialWindows in(Database database, List<String> files, Span span) throws SQLException, IOException {
         if (files.isEmpty()) return new PartialWindows("");
@@ -42,11 +42,6 @@ record PartialWindows(String runs) {
     /** A SELECT of their times in a span, or nothing if there are none. */
     String times(Span span) {
         return runs.isEmpty() ? "" : timesOf("SELECT '" + runs + "' AS runs", span);
-    }
-
-    /** What a COPY needs among its options to list them. */
-    String asOption() {
-        return runs.isEmpty() ? "" : ", KV_METADATA {" + KEY + ": '" + runs + "'}";
     }
 
     private static String timesOf(String lists, Span span) {

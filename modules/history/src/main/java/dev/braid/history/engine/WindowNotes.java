@@ -20,11 +20,8 @@ import java.util.stream.Stream;
 record WindowNotes(Database database, List<Job.Relation> relations, Map<String, Notes> notes) {
     private static final String CUT = Dialect.MORE_ROWS + " > 0";
 
-    /** The windows that say that they left these sites out. They can reach a node before the catalog does. */
-    record LeftOut(List<String> sites, PartialWindows windows) {}
-
     /** Of all the windows in some files. */
-    record Notes(boolean hasCuts, PartialWindows partial, List<LeftOut> leftOut) {
+    record Notes(boolean hasCuts, PartialWindows partial, List<LeftOutWindows> leftOut) {
         Notes and(Notes more) {
             return new Notes(
                     hasCuts || more.hasCuts,
@@ -57,7 +54,7 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
             var notes = new Notes(
                     database.value(cutIn(Scans.ofNotes(files, Span.ALWAYS)) + " LIMIT 1") != null,
                     PartialWindows.in(database, files, Span.ALWAYS),
-                    leftOutIn(database, files));
+                    LeftOutWindows.in(database, files, Span.ALWAYS));
             JobFiles.running().requireSound();
             if (chars > MOST_CHARS) {
                 known.clear();
@@ -67,25 +64,6 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
             known.put(names, notes);
             return notes;
         }
-    }
-
-    private static List<LeftOut> leftOutIn(Database database, List<String> files) throws SQLException, IOException {
-        // The files of earlier releases may lack the column.
-        String rows = Scans.union(Scans.ofNotes(files, Span.ALWAYS))
-                + " UNION ALL BY NAME SELECT NULL::VARCHAR AS window_left_out_sites";
-        String marked = "SELECT DISTINCT window_left_out_sites AS sites, epoch(window_time)::BIGINT AS w FROM (" + rows
-                + ") WHERE window_left_out_sites <> ''";
-        if (database.value("SELECT 1 FROM (" + rows + ") WHERE window_left_out_sites <> '' LIMIT 1") == null)
-            return List.of();
-        return database.values("""
-                SELECT string_agg(first || '-' || after, ',') || ' ' || sites FROM (
-                    SELECT sites, min(w) AS first, max(w) + 1 AS after
-                    FROM (SELECT *, w - row_number() OVER (PARTITION BY sites ORDER BY w) AS run FROM (%s))
-                    GROUP BY sites, run)
-                GROUP BY sites""".formatted(marked)).stream()
-                .map(line -> line.split(" ", 2))
-                .map(halves -> new LeftOut(List.of(halves[1].split(",", -1)), new PartialWindows(halves[0])))
-                .toList();
     }
 
     /** Call it while the files are within reach. */
@@ -103,8 +81,8 @@ record WindowNotes(Database database, List<Job.Relation> relations, Map<String, 
             for (Job.Relation relation : relations) {
                 if (relation.kind() != Job.Kind.RESULTS || !relation.name().equalsIgnoreCase(reading.name())) continue;
                 Notes its = Objects.requireNonNull(notes.get(relation.name()));
-                for (LeftOut some : its.leftOut)
-                    if (reaches(reading, some.windows.times(relation.span()))) sites.addAll(some.sites);
+                for (LeftOutWindows some : its.leftOut)
+                    if (reaches(reading, some.windows().times(relation.span()))) sites.addAll(some.sites());
                 if (its.hasCuts && reaches(reading, cutWindowsOf(relation))) cut.add(relation.name());
                 if (readsPartialSpan(reading, relation) || reaches(reading, its.partial.times(relation.span())))
                     partial.add(relation.name());

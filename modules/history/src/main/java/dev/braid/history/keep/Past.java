@@ -1,6 +1,7 @@
 package dev.braid.history.keep;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Inputs;
 import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
@@ -87,9 +88,9 @@ public record Past(
 
     /** The sites that its windows left out, and when. */
     public List<LeftOutSpan> leftOut() {
-        return Stream.concat(
-                        catalog.pastAbsencesOf(newest()).stream(),
-                        versions.stream().flatMap(version -> LeftOutSpan.upTo(version).stream()))
+        return versions.stream()
+                .flatMap(version -> Inputs.of(catalog, version).absences().stream())
+                .distinct()
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +104,15 @@ public final class StagedReleases implements Releases {
         Started next = Objects.requireNonNull(started);
         try {
             next.files.writeMerged(merged);
-            next.keeper.join().become(next.process, inherited != null);
+            Keeper keeper = next.keeper.join();
+            // They end when their parent's id changes, and the keeper goes on under this one.
+            ProcessHandle.current()
+                    .children()
+                    .filter(child -> child.pid() != next.process.pid())
+                    .flatMap(child -> Stream.concat(child.descendants(), Stream.of(child)))
+                    .toList()
+                    .forEach(ProcessHandle::destroyForcibly);
+            keeper.become(next.process, inherited != null);
         } catch (IOException cause) {
             refuse("the handover failed: " + cause.getMessage());
         }

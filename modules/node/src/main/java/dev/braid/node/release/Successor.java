@@ -54,7 +54,7 @@ public final class Successor {
     private static final long MARK_AGAIN_NANOS = 10_000_000_000L;
     private static final int PORT_TRIES = 400;
 
-    /** Reads the cluster file, as this release does. */
+    /** Does all that a start does with the cluster file, short of listening. */
     public interface Settings {
         ClusterFile.Bind read() throws IOException;
     }
@@ -76,7 +76,7 @@ public final class Successor {
         Thread.ofPlatform().daemon().name("lock").start(turn);
         // The conversion then finds its plans made.
         var planner = new CachingPlanner();
-        Checked checked = check(settings, planner);
+        check(settings, planner);
         try (var loop = new NettyLoop(Sockets.best(), Fatal::halt)) {
             loop.execute(() -> warmUp.start(loop));
             while (!CompletableFuture.supplyAsync(warmUp::isOver, loop::execute).join()) Thread.sleep(LOOK_MILLIS);
@@ -87,6 +87,8 @@ public final class Successor {
         } catch (IOException | RuntimeException failure) {
             LOG.warn("The standby is less warm, since its rehearsal failed: {}", failure.toString());
         }
+        // Warming up takes a while, in which files may have changed.
+        Checked checked = check(settings, planner);
         files.writeVerdict(checked.verdict);
         while (!isOver(turn))
             if (!files.hasVerdict()) {

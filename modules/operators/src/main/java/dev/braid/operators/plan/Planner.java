@@ -1,11 +1,11 @@
 package dev.braid.operators.plan;
 
-import java.util.Collections;
-import java.util.SortedMap;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 
 /** Turns SQL into plans. It is slow, and may be called from any thread. */
@@ -37,7 +37,8 @@ public interface Planner {
      *
      * @param reads the queries that its text reads, as it saw them
      */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace, SortedMap<String, Results> reads) implements Declaration {
+    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace, SortedMap<String, Results> reads)
+            implements Declaration {
         public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
             this(name, sql, plan, replace, Collections.emptySortedMap());
         }

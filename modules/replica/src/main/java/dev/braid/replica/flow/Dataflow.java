@@ -13,7 +13,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.cluster.Trios;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -325,20 +324,20 @@ public final class Dataflow {
     }
 
     /**
-     * Some nodes of each console site, the nearest first. Two of this site race if it has consoles, and otherwise two sites do. No node reads its
+     * The nodes of the two nearest console sites, and one of each other. Two of this site race if it has consoles, and otherwise two sites do. No node reads its
      * own results if another has them, so one that alone misses a reader's end gets no input past it.
      */
-    private Producer resultsProducer(Partition partition) {
-        Site here = siteOf(self);
+    public static List<NodeId> resultSenders(Catalog catalog, long reader, NodeId self) {
+        Site here = catalog.topology().siteOf(self);
         List<List<NodeId>> sites = catalog.topology().sites().stream()
-                .filter(Site::consoles)
+                .filter(site -> site.consoles() && !catalog.isRetired(site.name()))
                 .sorted(Comparator.comparing((Site site) -> !site.equals(here)).thenComparingDouble(here::kilometresTo))
                 .map(site -> {
                     var nodes =
                             new ArrayList<>(site.nodes().stream().map(Node::id).toList());
-                    Collections.rotate(nodes, (int) partition.query());
+                    Collections.rotate(nodes, (int) reader);
                     nodes.remove(self);
-                    return List.copyOf(nodes.subList(0, Math.min(nodes.size(), Trios.SIZE)));
+                    return List.copyOf(nodes);
                 })
                 .filter(nodes -> !nodes.isEmpty())
                 .toList();
@@ -348,7 +347,11 @@ public final class Dataflow {
         sites.stream().limit(2).forEach(nodes -> senders.add(nodes.getFirst()));
         sites.stream().limit(2).forEach(senders::addAll);
         sites.forEach(nodes -> senders.add(nodes.getFirst()));
-        List<NodeId> nodes = senders.isEmpty() ? List.of(self) : List.copyOf(senders);
+        return senders.isEmpty() ? List.of(self) : List.copyOf(senders);
+    }
+
+    private Producer resultsProducer(Partition partition) {
+        List<NodeId> nodes = resultSenders(catalog, partition.query(), self);
         return new Producer(
                 partition,
                 nodes,

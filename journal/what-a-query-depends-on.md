@@ -1,0 +1,45 @@
+# What a query depends on
+
+## The problem
+
+Testers of 0.7 showed 17 bugs where queries that read queries met upgrades, outages and operators' steps. Five lost data. Most had one of three causes:
+
+| Cause | Rule now |
+| --- | --- |
+| Each guard listed a query's trios by itself, and forgot the results that it reads, or that a site is retired | `Inputs` lists all that a version depends on, through every level. |
+| A reader's text was planned again on its inputs' present columns | A stored query keeps its meaning. |
+| A standby checked less than a start needs | Both go through `Endpoints`. |
+
+No option below was timed, since none is on a hot path.
+
+## Keeping results for a reader that waits
+
+| Option | Verdict |
+| --- | --- |
+| Hold the catalog's safe window for it | One suspended site would fill every other site's disks. |
+| Hold the logs of all trios below it | The same, as soon as it reads one global query. I first wrote `Inputs` with such a list, and took it out before it had a caller. |
+| A hold for each query's results in the catalog | Exact, but one more mark to move in step with the others, and a cluster that is upgraded in mid-suspension has none. |
+| **Derive it from the holds of the trios that the reader waits for** | Chosen. Nothing new is stored. It also keeps results for a table that a left-out site is to return to. |
+
+## The sites that a reader left out
+
+`left_out()` runs at the sites, on raw rows, before any file of results is read. So it can't go by the windows' own marks, and needs the catalog.
+Copying each absence to all readers when it begins would miss those that 0.7 has stored. So they are derived, and copied only when a version that tells of them leaves the catalog.
+Packed files list them too, since a node's catalog may lag behind its results.
+
+## A stored query keeps its meaning
+
+The [design of 0.7](results-as-input.md) said that an input can gain columns, and its reader's tables stay the same. That held only as long as nobody planned the reader again: a `LATEST` breaks ties by all its columns.
+
+| Option | Verdict |
+| --- | --- |
+| Never plan a reader again | A release that changes plans could not be taken. |
+| Mark gained columns as added, as streams do | A reader that was created after the gain has them in its table, so the mark would have to differ by reader. |
+| Derive the columns from the stored plan each time | The plan lacks those that the text names and doesn't use, and a backup has no plan. |
+| **Store the columns and lateness beside the text's place among the definitions** | Chosen. Backups have them too. |
+
+0.7 stored none, so the upgrade guesses: the present columns, those of the input's version at the reader's start, and those in the plan. To these it adds any that the planner misses, with each type in turn.
+A guess counts only if the text then scans and gives the very columns that the stored plan does. With none, the reader keeps its stored plan.
+
+A replacement is planned on the present columns, so that `SELECT *` picks up new ones. If that would empty a table, it is planned without the gained columns that it doesn't name, and that plan is taken if its output is the same.
+Otherwise such a reader could never have been mended.
