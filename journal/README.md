@@ -15,6 +15,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [kafka-take-over](kafka-take-over.md) | How an agent goes on after one that is lost with its spool, and counts nothing twice |
 | [kafka-parcels](kafka-parcels.md) | What replaced that: the group names each batch before it leaves |
 | [input-order](input-order.md) | Why `LATEST` goes by a row's own time and place, and how they reach it with no change of plans |
+| [covering-read-time](covering-read-time.md) | Why the agent covers only time that it has read, and how one agent owns a group |
 | [own-times](own-times.md) | Why a backlog keeps its times, how it travels, and values that can't be read |
 | [fping-reports](fping-reports.md) | Why interval reports give no rows, and how the agent runs fping itself |
 | [naming-sites](naming-sites.md) | How a sender and its spool know their site |

@@ -754,13 +754,25 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [full-spool-is-never-sent](full-spool-is-never-sent.md) ([script](../../checks/regressions/senders/full-spool-is-never-sent.md))
 - [ingest-list-leads-to-other-site](ingest-list-leads-to-other-site.md)
 - interval-report-becomes-rows ([script](../../checks/regressions/connectors/interval-report-becomes-rows.md))
+- [kafka-added-field-skips-records](kafka-added-field-skips-records.md) ([script](../../checks/regressions/connectors/kafka-added-field-skips-records.md))
+- [kafka-agent-exits-with-its-brokers-name](kafka-agent-exits-with-its-brokers-name.md) ([script](../../checks/regressions/connectors/kafka-agent-exits-with-its-brokers-name.md))
+- [kafka-agent-never-catches-up](kafka-agent-never-catches-up.md) ([script](../../checks/regressions/connectors/kafka-agent-never-catches-up.md))
+- [kafka-agent-takes-itself-for-a-rival](kafka-agent-takes-itself-for-a-rival.md) ([script](../../checks/regressions/connectors/kafka-agent-takes-itself-for-a-rival.md))
+- [kafka-brokers-power-loss-ends-the-agent](kafka-brokers-power-loss-ends-the-agent.md) ([script](../../checks/regressions/connectors/kafka-brokers-power-loss-ends-the-agent.md))
+- [kafka-first-run-skips-records](kafka-first-run-skips-records.md) ([script](../../checks/regressions/connectors/kafka-first-run-skips-records.md))
 - kafka-mirrored-group-is-ignored ([script](../../checks/regressions/connectors/kafka-mirrored-group-is-ignored.md))
+- [kafka-nan-time-stops-the-agent](kafka-nan-time-stops-the-agent.md) ([script](../../checks/regressions/connectors/kafka-nan-time-stops-the-agent.md))
+- [kafka-outage-gives-empty-windows](kafka-outage-gives-empty-windows.md) ([script](../../checks/regressions/connectors/kafka-outage-gives-empty-windows.md))
 - [kafka-refused-batch-skips-records](kafka-refused-batch-skips-records.md) ([script](../../checks/regressions/connectors/kafka-refused-batch-skips-records.md))
 - [kafka-remade-topic-inherits-offsets](kafka-remade-topic-inherits-offsets.md) ([script](../../checks/regressions/connectors/kafka-remade-topic-inherits-offsets.md))
 - [kafka-remade-topic-is-skipped](kafka-remade-topic-is-skipped.md) ([script](../../checks/regressions/connectors/kafka-remade-topic-is-skipped.md))
 - [kafka-restart-reorders-a-key](kafka-restart-reorders-a-key.md) ([script](../../checks/regressions/connectors/kafka-restart-reorders-a-key.md))
 - [kafka-restart-ties-a-keys-rows](kafka-restart-ties-a-keys-rows.md) ([script](../../checks/regressions/connectors/kafka-restart-ties-a-keys-rows.md))
+- [kafka-returning-agent-loses-records](kafka-returning-agent-loses-records.md) ([script](../../checks/regressions/connectors/kafka-returning-agent-loses-records.md))
+- [kafka-start-in-outage-drops-a-column](kafka-start-in-outage-drops-a-column.md) ([script](../../checks/regressions/connectors/kafka-start-in-outage-drops-a-column.md))
 - [kafka-take-over-counts-records-twice](kafka-take-over-counts-records-twice.md) ([script](../../checks/regressions/connectors/kafka-take-over-counts-records-twice.md))
+- [kafka-two-versions-of-a-reference](kafka-two-versions-of-a-reference.md) ([script](../../checks/regressions/connectors/kafka-two-versions-of-a-reference.md))
+- [kafka-woken-agent-ends-its-successor](kafka-woken-agent-ends-its-successor.md) ([script](../../checks/regressions/connectors/kafka-woken-agent-ends-its-successor.md))
 - [killed-fping-hides-next-run](killed-fping-hides-next-run.md)
 - [known-k22-cumulative-fping](known-k22-cumulative-fping.md)
 - [last-loss-of-a-report-counts-as-a-reply](last-loss-of-a-report-counts-as-a-reply.md)
@@ -769,6 +781,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [many-routes-lose-their-order](many-routes-lose-their-order.md) ([script](../../checks/regressions/senders/many-routes-lose-their-order.md))
 - [named-site-leaves-a-spool-behind](named-site-leaves-a-spool-behind.md) ([script](../../checks/regressions/connectors/named-site-leaves-a-spool-behind.md))
 - [number-kills-agent-on-pipe](number-kills-agent-on-pipe.md) ([script](../../checks/regressions/senders/number-kills-agent-on-pipe.md))
+- [old-rows-hold-up-live-ones](old-rows-hold-up-live-ones.md) ([script](../../checks/regressions/senders/old-rows-hold-up-live-ones.md))
 - [one-refusal-behind-proxy-ends-agent](one-refusal-behind-proxy-ends-agent.md) ([script](../../checks/regressions/senders/one-refusal-behind-proxy-ends-agent.md))
 - [other-tears-double-a-run](other-tears-double-a-run.md)
 - [outage-in-catch-up-is-missed](outage-in-catch-up-is-missed.md) ([script](../../checks/regressions/late-rows/outage-in-catch-up-is-missed.md))

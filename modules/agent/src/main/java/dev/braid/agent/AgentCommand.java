@@ -15,6 +15,7 @@ import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
 import dev.braid.client.Nodes;
 import dev.braid.client.OwnTimes;
+import dev.braid.client.ParcelWriter;
 import dev.braid.client.RowValues;
 import dev.braid.client.SendSchedule;
 import dev.braid.client.SiteQuestion;
@@ -24,6 +25,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -127,7 +129,6 @@ public final class AgentCommand implements Tool {
     private volatile @Nullable StreamWriter sending;
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
-    private volatile @Nullable ParcelInput messages;
     private final AtomicBoolean hasSummedUp = new AtomicBoolean();
     private @Nullable FpingRounds rounds;
     private boolean isFinished;
@@ -189,6 +190,8 @@ public final class AgentCommand implements Tool {
         var spools = new SpoolDirectories(spool, input.stream(), name, nodes);
         String known = site != null ? site : shownSite(spools, reached);
         Path directory = spools.claim(new SpoolSite(known == null ? "" : known, nodes, site != null));
+        // A new group's start must not wait for the site.
+        ParcelInput messages = kafka != null ? new TopicReader(kafka, directory, progress::notice) : null;
         try (var columns = new StreamColumns(
                 () -> BatchSender.columnsOf(reached, known, input.stream(), name, progress::delayed),
                 StreamWriter.lastColumns(directory))) {
@@ -197,18 +200,26 @@ public final class AgentCommand implements Tool {
             var formats = new CopyOnWriteArrayList<Format>();
             var sender = new BatchSender(reached, site, input.stream(), sent, failoverMillis);
             StreamWriter.Listener listener = progress.listener(sent, this::flushRoutes);
-            if (kafka != null) messages = new TopicReader(kafka, directory, sender, listener, feed(layout, formats));
-            else if (listening != null && input.protocol() instanceof Protocol protocol)
-                messages = new Inbox(
-                        listening.receiver(protocol, reached.token()),
-                        directory,
-                        sender,
-                        listener,
-                        feed(layout, formats));
-            try (var writer = new StreamWriter(sender, name, sent, directory, listener)) {
-                Thread others = earlier.start(spools.beside(directory, this::log));
-                sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
-                EarlierRuns.finish(others);
+            if (listening != null && input.protocol() instanceof Protocol protocol)
+                messages = new Inbox(listening.receiver(protocol, reached.token()), directory);
+            Runnable check = () -> columns.checkNoneIsLeftOut(sent, formats);
+            try {
+                if (messages instanceof ParcelInput reader)
+                    try (var writer = new ParcelWriter(sender, name, directory, listener)) {
+                        Thread others = earlier.start(spools.beside(directory, this::log));
+                        Runtime.getRuntime()
+                                .addShutdownHook(new Thread(() -> closeOnSignal(writer, () -> {
+                                    if (!reader.stop()) log("the next run finishes the last rows");
+                                })));
+                        reader.follow(writer, feed(layout, formats, check));
+                        EarlierRuns.finish(others);
+                    }
+                else
+                    try (var writer = new StreamWriter(sender, name, sent, directory, listener)) {
+                        Thread others = earlier.start(spools.beside(directory, this::log));
+                        sendAll(writer, directory, layout, formats, check);
+                        EarlierRuns.finish(others);
+                    }
             } finally {
                 sumUp();
             }
@@ -216,12 +227,12 @@ public final class AgentCommand implements Tool {
         }
     }
 
-    private MessageFeed feed(RowLayout layout, List<Format> formats) throws IOException {
+    private MessageFeed feed(RowLayout layout, List<Format> formats, Runnable check) throws IOException {
         formats.add(
                 kafka != null && input.format.equals("avro")
                         ? input.avro(layout.schema(), kafka.registry())
                         : input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
-        return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress);
+        return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress, check);
     }
 
     /** Null while the nodes don't answer. The rows then wait in the spool until they do. */
@@ -241,8 +252,8 @@ public final class AgentCommand implements Tool {
     private RowLayout layout(Schema own, StreamColumns columns) throws IOException, InterruptedException {
         boolean ofRoutes = own.equals(RouteChanges.SCHEMA);
         if (input.takesStreamsColumns()) {
-            Schema sent = StreamColumns.extend(
-                    ofRoutes ? RouteChanges.WITHOUT_PEER : own, ofRoutes ? columns.ask() : columns.askBriefly());
+            String described = kafka != null ? columns.await() : ofRoutes ? columns.ask() : columns.askBriefly();
+            Schema sent = StreamColumns.extend(ofRoutes ? RouteChanges.WITHOUT_PEER : own, described);
             return new RowLayout(ofRoutes ? RouteChanges.withUsualPeer(sent) : sent, sent, input.key);
         }
         Schema sent = ofRoutes ? RouteChanges.upToPeer(columns.ask()) : own;
@@ -253,7 +264,11 @@ public final class AgentCommand implements Tool {
     private void sendAll(StreamWriter writer, Path directory, RowLayout layout, List<Format> formats, Runnable check)
             throws IOException, InterruptedException {
         sending = writer;
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> closeOnSignal(writer::close, () -> {
+                    if (followedFeed instanceof VouchedInput feed) feed.end();
+                    finish(writer);
+                })));
         // Opened only now, when the writer has locked the directory.
         try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
             routes = opened;
@@ -264,12 +279,10 @@ public final class AgentCommand implements Tool {
                 var reading = new FutureTask<@Nullable Void>(() -> {
                     if (opened != null && opened.missedNews())
                         vouched(sending(layout, writer, false), writer, changes).withdrawRoutes();
-                    if (messages instanceof ParcelInput reader) reader.follow(writer);
-                    else
-                        for (String each : inputs) {
-                            formats.add(input.newFormat(layout.schema(), changes, speed == null));
-                            send(each, formats.getLast(), changes, layout, writer);
-                        }
+                    for (String each : inputs) {
+                        formats.add(input.newFormat(layout.schema(), changes, speed == null));
+                        send(each, formats.getLast(), changes, layout, writer);
+                    }
                     return null;
                 });
                 supervise(reading, writer, check);
@@ -337,8 +350,7 @@ public final class AgentCommand implements Tool {
         Format.Sink check = values -> {
             RowValues.append(checked, layout.columns(values));
             checked.truncate(0);
-            if (speed == null && values.getFirst() instanceof Long own)
-                OwnTimes.isLate(own, System.currentTimeMillis());
+            if (speed == null && values.getFirst() instanceof Long own) OwnTimes.check(own, System.currentTimeMillis());
         };
         var replay = new Replay(
                 sending(layout, writer, keepsTimes), check, speed == null ? Double.POSITIVE_INFINITY : speed);
@@ -380,7 +392,12 @@ public final class AgentCommand implements Tool {
     private void read(String name, Format format, Format.Sink rows) throws IOException {
         String shown = name.equals(STANDARD_INPUT) ? "standard input" : name;
         InputStream bytes = name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name));
-        TextInput.read(shown, bytes, format, progress.reporting(shown, isLive(name), rows));
+        if (sending instanceof StreamWriter writer && isLive(name)) {
+            var pipe = new WatchedPipe(bytes);
+            writer.coverOnly(pipe::drainedAt);
+            TextInput.read(shown, pipe, format, progress.reporting(shown, true, rows));
+            writer.coverOnly(null);
+        } else TextInput.read(shown, bytes, format, progress.reporting(shown, isLive(name), rows));
     }
 
     private Nodes nodes() throws IOException {
@@ -404,13 +421,15 @@ public final class AgentCommand implements Tool {
         if (routes instanceof RouteLog open) open.flushAll();
     }
 
-    private void closeOnSignal(StreamWriter writer) {
+    private interface Ending {
+        void take() throws IOException, InterruptedException;
+    }
+
+    private void closeOnSignal(Closeable writer, Ending ending) {
         signal.countDown();
         if (!hasSummedUp.get()) log("stopping");
         try (writer) {
-            if (followedFeed instanceof VouchedInput feed) feed.end();
-            if (messages instanceof ParcelInput reader) reader.stop();
-            finish(writer);
+            ending.take();
         } catch (IOException | InterruptedException e) {
             log(String.valueOf(e.getMessage()));
         }

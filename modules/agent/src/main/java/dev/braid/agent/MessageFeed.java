@@ -9,17 +9,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** @param isFeed whether a row's time is when it became known, whatever time it brings */
-record MessageFeed(Format format, RowLayout layout, boolean isFeed, SendProgress progress) implements ParcelInput.Feed {
+record MessageFeed(Format format, RowLayout layout, boolean isFeed, SendProgress progress, Runnable columnCheck)
+        implements ParcelInput.Feed {
     @Override
     public void parse(byte[] value, Format.Sink rows) throws IOException {
         format.read(value, rows);
     }
 
     @Override
-    public void add(List<@Nullable Object> values, long recordMillis, Parcel parcel) {
-        long millis = !isFeed && values.getFirst() instanceof Long own ? own : recordMillis;
-        if (parcel.add(millis, layout.sent(values), layout.source(values), layout.key(values)))
-            progress.rowSent(millis, false);
+    public long timeOf(List<@Nullable Object> values, long otherwise) {
+        return !isFeed && values.getFirst() instanceof Long own ? own : otherwise;
+    }
+
+    @Override
+    public void add(List<@Nullable Object> values, long ownMillis, long arrivedMillis, Parcel parcel) {
+        if (parcel.add(ownMillis, arrivedMillis, layout.sent(values), layout.source(values), layout.key(values)))
+            progress.rowSent(ownMillis, parcel.isLate(ownMillis), false);
+    }
+
+    @Override
+    public void checkColumns() {
+        columnCheck.run();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.client.Nodes;
-import dev.braid.client.OwnTimes;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
@@ -65,9 +64,9 @@ final class SendProgress {
     }
 
     /** The same for one that has a time of its own. */
-    void rowSent(long ownMillis, boolean mayBeRecording) {
+    void rowSent(long ownMillis, boolean isLate, boolean mayBeRecording) {
         rowSent();
-        if (hasSeenOldRow || ownMillis >= System.currentTimeMillis() - OwnTimes.TOLERANCE_MILLIS) return;
+        if (hasSeenOldRow || !isLate) return;
         hasSeenOldRow = true;
         log.accept("rows that are over 5 s old keep their times, and are late. The first is of "
                 + Instant.ofEpochMilli(ownMillis)

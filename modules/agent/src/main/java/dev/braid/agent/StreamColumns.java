@@ -33,9 +33,14 @@ final class StreamColumns implements AutoCloseable {
 
     /** A feed doesn't repeat what it sent during an outage, so a restarted agent soon goes on with its last run's columns. */
     String ask() throws IOException, InterruptedException {
+        return lastRun.isEmpty() ? await() : askBriefly();
+    }
+
+    /** For an input that keeps its rows meanwhile. */
+    String await() throws IOException, InterruptedException {
         Thread.startVirtualThread(question);
         try {
-            return lastRun.isEmpty() ? question.get() : answerSoon();
+            return question.get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) throw cause;
             throw new IllegalStateException(e);

@@ -12,8 +12,8 @@ record WriterSink(StreamWriter writer, RowLayout layout, boolean keepsTimes, Sen
     @Override
     public void row(List<@Nullable Object> values) throws IOException {
         if (keepsTimes && values.getFirst() instanceof Long own) {
-            writer.addRowAt(own, layout.sent(values), layout.source(values), layout.key(values));
-            progress.rowSent(own, true);
+            boolean isLate = writer.addRowAt(own, layout.sent(values), layout.source(values), layout.key(values));
+            progress.rowSent(own, isLate, true);
         } else {
             writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
             progress.rowSent();

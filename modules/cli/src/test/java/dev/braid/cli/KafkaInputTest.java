@@ -8,6 +8,10 @@ import com.sun.net.httpserver.HttpServer;
 import dev.braid.platform.FreePorts;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +48,7 @@ class KafkaInputTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private final String broker = "127.0.0.1:" + FreePorts.one();
+    private String broker = "127.0.0.1:" + FreePorts.one();
     private final List<Process> started = new ArrayList<>();
     private final long[] ends = new long[3];
     private RealCluster site;
@@ -98,10 +102,7 @@ class KafkaInputTest {
             Process agent = agent("here");
             while (ousted.isAlive()) produce(random.nextInt(2), 20);
             assertThat(ousted.exitValue()).isEqualTo(2);
-            // If it is slow to notice, its successor has ended its run at the site.
-            assertThat(directory.resolve("there.log"))
-                    .content()
-                    .containsAnyOf("has taken over", "overlaps a different batch");
+            assertThat(directory.resolve("there.log")).content().contains("has taken over");
             assertThat(directory.resolve("here.log")).content().doesNotContain("has taken over");
             kill(kafka);
             java("kafka.Kafka", "broker.properties");
@@ -157,6 +158,61 @@ class KafkaInputTest {
 
             assertThat(saved(inJson))
                     .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+        }
+    }
+
+    @Test
+    void aGroupKeepsItsStartAndItsColumnsThroughAnOutageOfTheSite() throws Exception {
+        formatBroker();
+        java("kafka.Kafka", "broker.properties");
+        Map<String, Object> settings = Map.of("bootstrap.servers", broker);
+        try (var _ = site = new RealCluster(directory, "");
+                var _ = admin = Admin.create(settings);
+                var _ = producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            site.startAll();
+            Files.writeString(directory.resolve("token"), site.token("ingest"));
+            try (var http = HttpClient.newHttpClient()) {
+                var request = HttpRequest.newBuilder(URI.create(site.url(0) + "v1/sql"))
+                        .header("Authorization", "Bearer " + site.token("admin"))
+                        .POST(HttpRequest.BodyPublishers.ofString("ALTER STREAM measurements ADD COLUMN v BIGINT"));
+                assertThat(http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                                .statusCode())
+                        .isEqualTo(200);
+            }
+            admin.createTopics(List.of(new NewTopic("pings", 1, (short) 1)))
+                    .all()
+                    .get();
+            first = System.currentTimeMillis() / 1000;
+            produce(0, 1);
+            for (int node = 0; node < 3; node++) site.signal(node, "STOP");
+            Process agent = agent("here");
+            awaitSaved(agent);
+            kill(agent);
+            send(0, "{\"target\": \"192.0.2.7\", \"rtt_us\": 2, \"v\": 77}");
+            agent = agent("there");
+            // Longer than a feed's agent waits for the columns.
+            Thread.sleep(12_000);
+            for (int node = 0; node < 3; node++) site.signal(node, "CONT");
+            awaitSaved(agent);
+            assertThat(saved(0)).containsExactly(2);
+            assertThat(directory.resolve("all.jsonl")).content().containsPattern("\"v\": ?77");
+        }
+    }
+
+    @Test
+    void anAgentWaitsForItsBrokersName() throws Exception {
+        broker = "kafka-1:9092";
+        Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
+        try (var _ = site = new RealCluster(directory, "")) {
+            Files.writeString(directory.resolve("token"), "t");
+            ProcessBuilder builder = agentBuilder("here");
+            builder.environment().put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + directory.resolve("hosts"));
+            Process agent = start(builder, "here");
+            while (!Files.readString(directory.resolve("here.log"))
+                    .matches("(?s).*(No resolvable.*still trying.*){2}")) {
+                assertThat(agent.isAlive()).as("see the logs in " + directory).isTrue();
+                Thread.sleep(100);
+            }
         }
     }
 
@@ -273,6 +329,10 @@ class KafkaInputTest {
     }
 
     private Process agent(String name, String... more) throws Exception {
+        return start(agentBuilder(name, more), name);
+    }
+
+    private ProcessBuilder agentBuilder(String name, String... more) throws Exception {
         ProcessBuilder agent = site.braid(
                 "agent",
                 "--format=" + format,
@@ -285,7 +345,7 @@ class KafkaInputTest {
                 "--topic=pings",
                 "--group=braid");
         agent.command().addAll(List.of(more));
-        return start(agent, name);
+        return agent;
     }
 
     private void formatBroker() throws Exception {

@@ -58,6 +58,7 @@ final class Backlog {
     private final SequencedSet<Cut> carried = new LinkedHashSet<>();
 
     private @Nullable Cut newest;
+    private long closedUntil;
     private int lateInFlight;
     private int liveSinceLate;
 
@@ -94,11 +95,17 @@ final class Backlog {
 
     /** The site has closed its windows up to this time. */
     synchronized void closedUntil(long millis) {
+        closedUntil = Math.max(closedUntil, millis);
         while (!live.isEmpty() && live.getFirst().until <= millis) {
             late.add(live.removeFirst());
             late.getLast().lane = Lane.LATE;
         }
         notifyAll();
+    }
+
+    /** As far as a batch that came too late has shown. */
+    synchronized long closedUntil() {
+        return closedUntil;
     }
 
     synchronized Turn take() throws InterruptedException {

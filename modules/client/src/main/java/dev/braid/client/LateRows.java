@@ -65,11 +65,15 @@ final class LateRows {
                     .receiptsOf(parts);
         } catch (RefusedException refusal) {
             if (!refusal.saysExpired()) throw refusal;
-            return parts.stream()
-                    .map(part -> Collections.nCopies(part.rowCount(), "its time is older than the site keeps"))
-                    .map(rejected -> new Receipt(0, List.of(), rejected, 0))
-                    .toList();
+            return expired(parts);
         }
+    }
+
+    static List<Receipt> expired(List<Batch> parts) {
+        return parts.stream()
+                .map(part -> Collections.nCopies(part.rowCount(), "its time is older than the site keeps"))
+                .map(rejected -> new Receipt(0, List.of(), rejected, 0))
+                .toList();
     }
 
     boolean isFull() {

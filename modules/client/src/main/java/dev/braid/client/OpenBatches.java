@@ -74,12 +74,22 @@ final class OpenBatches {
             @Nullable String rowSource,
             @Nullable Object key,
             OwnTimes.@Nullable Position position) {
+        addAt(Math.max(nowMillis, present), values, rowSource, key, position);
+    }
+
+    /** The same in any order of time. */
+    void addAt(
+            long millis,
+            List<? extends @Nullable Object> values,
+            @Nullable String rowSource,
+            @Nullable Object key,
+            OwnTimes.@Nullable Position position) {
         boolean isOwn = rowSource == null || rowSource.equals(source);
         checkSource(rowSource);
         Rows known = isOwn ? own : relayed.get(rowSource);
         Rows rows = known != null ? known : new Rows(schema);
-        present = Math.clamp(nowMillis, present, Math.max(present, from + MOST_SPAN_MILLIS));
-        long stamp = present;
+        long stamp = Math.clamp(millis, from, from + MOST_SPAN_MILLIS);
+        present = Math.max(present, stamp);
         if (key != null && newestOfKey.get(key) instanceof Long before) stamp = Math.max(stamp, before + 1);
         var row = new ArrayList<@Nullable Object>(values.size() + 1);
         row.add(stamp);

@@ -26,12 +26,16 @@ public final class OwnTimes {
     OwnTimes() {}
 
     /** It throws {@link MalformedException} for a time that is further ahead than the tolerance. */
-    public static boolean isLate(long ownMillis, long nowMillis) {
+    public static void check(long ownMillis, long nowMillis) {
         if (ownMillis > nowMillis + TOLERANCE_MILLIS)
             throw new MalformedException(
                     "ts: " + Instant.ofEpochMilli(ownMillis) + " is over 5 s ahead of this machine's clock");
         if (ownMillis < 0) throw new MalformedException("ts: " + Instant.ofEpochMilli(ownMillis) + " is before 1970");
-        return ownMillis < nowMillis - TOLERANCE_MILLIS;
+    }
+
+    /** The time at which a row belongs, given when it reached its input. */
+    static long stamp(long ownMillis, long arrivedMillis) {
+        return ownMillis < arrivedMillis - TOLERANCE_MILLIS ? ownMillis : arrivedMillis;
     }
 
     /** An earlier run's clock may have been ahead of this one. */

@@ -20,15 +20,23 @@ import org.jspecify.annotations.Nullable;
  * batches are on their way, since a site saves only one of two batches that overlap. See journal/kafka-parcels.md.
  */
 public final class Parcel {
+    /** So that the single millisecond of a rival, which asks about a batch or ends a run, is never taken for that batch. */
+    static final long LEAST_SPAN_MILLIS = 2;
+
+    /** Held windows are freed step by step, and yet faster than time passes on the longest path. */
+    private static final long MOST_SPAN_MILLIS = 5000;
+
     /**
      * It says which batch each row belongs in, given only the row's own time.
      *
+     * @param lateBefore rows of an earlier time have carriers. Release 0.7 left it out, and so has 0.
      * @param from the start of the source's batch with the rows that were recent. It equals {@code until} if there is none.
      * @param columns how many that batch has
      */
     public record Label(
             String carrier,
             long packedMillis,
+            long lateBefore,
             String site,
             String stream,
             String source,
@@ -36,8 +44,12 @@ public final class Parcel {
             long until,
             int columns) {
         /** For when the site has refused that batch, so that its rival isn't taken for it. */
-        public Label unsent() {
-            return new Label(carrier, packedMillis, site, stream, source, until, until, columns);
+        Label unsent() {
+            return new Label(carrier, packedMillis, lateBefore, site, stream, source, from, from, columns);
+        }
+
+        private boolean isOfRelease07() {
+            return lateBefore == 0;
         }
     }
 
@@ -48,6 +60,7 @@ public final class Parcel {
     private final OwnTimes times;
     private final String carrier;
     private final long packedMillis;
+    private final long lateBefore;
     private final LateRows late;
 
     /** Null in a parcel that is packed again. */
@@ -64,6 +77,7 @@ public final class Parcel {
         this.recent = recent;
         carrier = LateRows.newCarrier();
         packedMillis = nowMillis;
+        lateBefore = Math.min(recent.from(), nowMillis) - OwnTimes.TOLERANCE_MILLIS;
         late = new LateRows(recent.source, sender.schema);
         recentAreSaved = false;
     }
@@ -75,29 +89,33 @@ public final class Parcel {
         this.recentAreSaved = recentAreSaved;
         carrier = label.carrier();
         packedMillis = label.packedMillis();
+        lateBefore = label.isOfRelease07() ? packedMillis - OwnTimes.TOLERANCE_MILLIS : label.lateBefore();
         late = new LateRows(label.source(), sender.schema);
         recent = null;
     }
 
     /**
-     * Whether the batch with a parcel's recent rows is saved. If it isn't, an empty one takes its place, so that it never will be.
+     * Whether the batch with a parcel's recent rows is saved. If it isn't, an empty one takes its first millisecond, so that it never
+     * will be, and its windows still wait for its rows.
      * Ask before any other batch of that source can cover its time.
      */
-    public static boolean settle(Label label, BatchSender sender, Consumer<IOException> trouble)
+    static boolean settle(Label label, BatchSender sender, Consumer<IOException> trouble)
             throws IOException, InterruptedException {
         if (label.from() == label.until()) return false;
         if (label.columns() > sender.schema.size())
             throw new IOException("the last run's rows had " + label.columns() + " columns, so give at least those");
         // Whoever asks must send the very same batch, or an earlier question would pass for the rows.
         var columns = new Schema(sender.schema.fields().subList(0, label.columns()));
+        long until = label.isOfRelease07() ? label.until() : label.from() + 1;
         try {
             new BatchSender(sender.nodes, label.site(), label.stream(), columns)
-                    .send(Batch.of(label.source(), label.from(), label.until(), false, new Rows(columns)), trouble);
+                    .send(Batch.of(label.source(), label.from(), until, false, new Rows(columns)), trouble);
             return false;
         } catch (RefusedException refusal) {
             // Its rows are then too old to be saved again, which their own batches will report.
             if (refusal.saysExpired()) return false;
-            if (refusal.status() == 409 && refusal.coveredUntil >= label.until()) return true;
+            if (refusal.status() == 409 && refusal.coveredUntil > label.from())
+                return refusal.coveredUntil >= label.until();
             throw refusal;
         }
     }
@@ -106,53 +124,79 @@ public final class Parcel {
         return packedMillis;
     }
 
-    public boolean isFull() {
-        return recent != null && (late.isFull() || (!recent.isEmpty() && recent.needsCut(packedMillis)));
+    public boolean isLate(long ownMillis) {
+        return ownMillis < lateBefore;
     }
 
-    /** Takes a row as {@link StreamWriter#addRowAt} does. Returns false if it is known to be saved. */
+    /** Whether it has room for a row that reached the input at this time. */
+    public boolean takes(long arrivedMillis) {
+        return recent == null
+                || (!late.isFull()
+                        && !recent.needsCut(recent.from())
+                        && Math.min(arrivedMillis, packedMillis) < recent.from() + MOST_SPAN_MILLIS);
+    }
+
+    /**
+     * Takes a row as {@link StreamWriter#addRowAt} would have when it reached the input, as far as that time is still uncovered. Returns
+     * false if the row is known to be saved.
+     */
     public boolean add(
-            long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) {
-        boolean isLate = OwnTimes.isLate(ownMillis, packedMillis);
+            long ownMillis,
+            long arrivedMillis,
+            List<? extends @Nullable Object> values,
+            @Nullable String source,
+            @Nullable Object key) {
+        OwnTimes.check(ownMillis, packedMillis);
+        boolean isLate = isLate(ownMillis);
+        long stamp = OwnTimes.stamp(ownMillis, Math.min(arrivedMillis, packedMillis));
         OwnTimes.Position position = times.next(ownMillis, packedMillis);
-        if (!isLate && recent != null) recent.add(packedMillis, values, source, key, position);
+        if (!isLate && recent != null) recent.addAt(stamp, values, source, key, position);
         else if (isLate || !recentAreSaved)
             late.add(carrier + (isLate ? "." : "+") + Windows.of(ownMillis) % CARRIERS, values, source, key, position);
         else return false;
         return true;
     }
 
-    void seal(String site) {
+    /** @param readUntil its batch covers the time up to here, and any that its rows need */
+    void seal(String site, long readUntil) {
         lateBatches = late.cut();
         if (recent == null) return;
         long from = recent.from();
-        if (!recent.isEmpty()) recentParts = recent.cut(recent.leastUntil(), false);
+        long until = Math.max(recent.leastUntil(), Math.min(readUntil, from + MOST_SPAN_MILLIS));
+        if (until > from) recentParts = recent.cut(Math.max(until, from + LEAST_SPAN_MILLIS), false);
         label = new Label(
-                carrier, packedMillis, site, sender.stream, recent.source, from, recent.from(), sender.schema.size());
+                carrier,
+                packedMillis,
+                lateBefore,
+                site,
+                sender.stream,
+                recent.source,
+                from,
+                recent.from(),
+                sender.schema.size());
     }
 
-    public Label label() {
+    Label label() {
         return Objects.requireNonNull(label);
     }
 
-    /** Each is a new source, which the site remembers for a while. */
-    public long carriers() {
-        return lateBatches.stream()
-                .map(parts -> parts.getLast().source())
-                .distinct()
-                .count();
-    }
-
-    /** Returns once the rows that were recent are saved. */
-    public void sendRecent(StreamWriter.Listener listener) throws RefusedException, InterruptedException {
-        if (recentParts.isEmpty()) return;
+    /** Returns once the rows that were recent are saved, or have become older than the site keeps. It gives the receipt's {@code openFrom}. */
+    long sendRecent(StreamWriter.Listener listener) throws RefusedException, InterruptedException {
         Batch batch = recentParts.size() == 1 ? recentParts.getFirst() : Batch.relaying(recentParts);
-        Answer answer = sender.sendWhile(() -> true, Backlog.Lane.LIVE, batch, listener::delayed);
-        tell(listener, recentParts, Objects.requireNonNull(answer).receiptsOf(recentParts));
+        try {
+            Answer answer =
+                    Objects.requireNonNull(sender.sendWhile(() -> true, Backlog.Lane.LIVE, batch, listener::delayed));
+            tell(listener, recentParts, answer.receiptsOf(recentParts));
+            return answer.receipt().openFrom();
+        } catch (RefusedException refusal) {
+            if (!refusal.saysExpired()) throw refusal;
+            tell(listener, recentParts, LateRows.expired(recentParts));
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Returns once the others are saved, or rejected as older than the site keeps. */
-    public void sendLate(StreamWriter.Listener listener) throws IOException, InterruptedException {
+    void sendLate(StreamWriter.Listener listener) throws IOException, InterruptedException {
         List<Callable<@Nullable Void>> tasks = lateBatches.stream()
                 .<Callable<@Nullable Void>>map(parts -> () -> sendLate(parts, listener))
                 .toList();
@@ -179,24 +223,5 @@ public final class Parcel {
 
     private static void tell(StreamWriter.Listener listener, List<Batch> parts, List<Receipt> receipts) {
         for (int part = 0; part < parts.size(); part++) listener.saved(parts.get(part), receipts.get(part));
-    }
-
-    /**
-     * Tells the site not to wait for a source that is gone without a word.
-     *
-     * @param coveredUntil a time that one of its saved batches covers
-     */
-    public static void endRun(
-            BatchSender sender, String site, String source, long coveredUntil, Consumer<IOException> trouble)
-            throws InterruptedException {
-        var itsSender = new BatchSender(sender.nodes, site, sender.stream, sender.schema);
-        for (int tries = 0; tries < 2 && coveredUntil > 0; tries++)
-            try {
-                itsSender.send(
-                        Batch.of(source, coveredUntil, coveredUntil + 1, true, new Rows(sender.schema)), trouble);
-                return;
-            } catch (RefusedException refusal) {
-                coveredUntil = refusal.coveredUntil;
-            }
     }
 }

@@ -63,6 +63,11 @@ public record SiteQuestion(@Nullable String site, IOException trouble, boolean i
                 false);
     }
 
+    /** False also if only some of a lending site's nodes have answered. */
+    boolean wasAnswered() {
+        return site != null || isAmbiguous;
+    }
+
     private static JsonNode ask(Nodes nodes, URI node, String stream) throws IOException {
         String path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/site";
         try (InputStream body = Replies.bodyOf(nodes.open(node, path))) {

@@ -239,17 +239,17 @@ class Spool implements AutoCloseable {
                 .array());
     }
 
-    void notePacked(Parcel.Label label) throws IOException {
-        Files.write(directory.resolve(PACKED), JSON.writeValueAsBytes(label));
-    }
-
-    /** Null if there has been no parcel, or the note is torn. */
+    /** The label of the last parcel that release 0.7 packed. Null if there is none, or the note is torn. */
     Parcel.@Nullable Label lastPacked() throws IOException {
         try {
             return JSON.readValue(Files.readAllBytes(directory.resolve(PACKED)), Parcel.Label.class);
         } catch (NoSuchFileException | JsonProcessingException | CharConversionException _) {
             return null;
         }
+    }
+
+    void forgetPacked() throws IOException {
+        Files.deleteIfExists(directory.resolve(PACKED));
     }
 
     private static byte[] bytesOf(List<Batch> batches) {

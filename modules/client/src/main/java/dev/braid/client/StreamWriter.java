@@ -12,10 +12,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,7 @@ public final class StreamWriter implements AutoCloseable {
     /** As long as a feed may be silent before the agent stops vouching for it. */
     private static final long LONGEST_UNNOTICED_FREEZE_MILLIS = 2000;
 
+    private static final Duration CATCHING_UP_PATIENCE = Duration.ofMillis(400);
     private static final Duration ASKING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
     private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
@@ -52,11 +53,6 @@ public final class StreamWriter implements AutoCloseable {
         default void delayed(IOException cause) {}
     }
 
-    /** Puts rows into a parcel. */
-    public interface Packer {
-        void fill(Parcel parcel) throws IOException;
-    }
-
     private final BatchSender sender;
     private final Spool spool;
     private final SpoolSender spoolSender;
@@ -64,9 +60,11 @@ public final class StreamWriter implements AutoCloseable {
     private final OpenBatches open;
     private final LateRows late;
     private final OwnTimes times = new OwnTimes();
+    private final ReadTime read = new ReadTime();
     private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
     private String carrier = LateRows.newCarrier();
     private Flushable prerequisite = () -> {};
+    private boolean hasAsked;
     private boolean coversFreezes = true;
     private boolean paused = true;
     private boolean closed;
@@ -98,7 +96,6 @@ public final class StreamWriter implements AutoCloseable {
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             times.follow(open.from());
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
-            if (wasKilled && spool.lastPacked() instanceof Parcel.Label packed) settle(packed, listener);
             // A backlog must not leave before the new run has begun, and shows about where the last one ended.
             if (wasKilled && spool.bytes() == 0) findEndOfLastRun();
             long start;
@@ -127,19 +124,6 @@ public final class StreamWriter implements AutoCloseable {
         try {
             sender.siteName.claim(spool.directory);
             sender.marks.recall(spool.marks());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        }
-    }
-
-    /** A run that was killed before it had stored a parcel's label has left a hole, for which the site would wait. */
-    private void settle(Parcel.Label packed, Listener listener) throws InterruptedIOException {
-        try {
-            Parcel.settle(packed, sender, listener::delayed);
-        } catch (IOException refusal) {
-            // Only that wait depends on it.
-            listener.delayed(refusal);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
@@ -193,96 +177,101 @@ public final class StreamWriter implements AutoCloseable {
      */
     public synchronized void addRow(
             List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
-        long now = awaitRoom(() -> !open.needsCut(clock.millis()));
-        open.add(now, values, source, key, null);
+        open.add(awaitPresent(), values, source, key, null);
     }
 
     /**
      * The same for a row that brings its own time. If that is within {@link OwnTimes#TOLERANCE_MILLIS} of the present, the row is
      * stamped like any other. An older one keeps it, and is late. One that is further ahead is a bad row. {@code LATEST} goes by the rows' own times,
      * and then by the order in which they were added.
+     * After a wait in which the writer has covered no time, a row of that time keeps it too, and counts if the site has waited.
+     *
+     * @return whether the row is too old for this source's own batches
      */
-    public synchronized void addRowAt(
+    public synchronized boolean addRowAt(
             long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key)
             throws IOException {
-        if (!OwnTimes.isLate(ownMillis, clock.millis())) {
-            long now = awaitRoom(() -> !open.needsCut(clock.millis()));
-            // The wait may have made it late.
-            if (!OwnTimes.isLate(ownMillis, now)) {
-                open.add(now, values, source, key, times.next(ownMillis, now));
-                return;
-            }
+        long now = clock.millis();
+        OwnTimes.check(ownMillis, now);
+        skipAnyFreeze(now);
+        boolean isBehind = read.isBehind(open.from(), now);
+        if (ownMillis >= (isBehind ? open.from() : now) - OwnTimes.TOLERANCE_MILLIS) {
+            if (isBehind)
+                open.addAt(awaitOwnTime(Math.min(ownMillis, now)), values, source, key, times.next(ownMillis, now));
+            else open.add(awaitPresent(), values, source, key, times.next(ownMillis, now));
+            return false;
         }
-        long now = awaitRoom(() -> !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES);
+        try {
+            read.noteWaiting(!hasRoomForLateRow());
+            awaitRoom(this::hasRoomForLateRow);
+        } finally {
+            read.noteWaiting(false);
+        }
+        read.noteLateRow();
         late.add(carrier, values, source, key, times.next(ownMillis, now));
+        return true;
     }
 
     /** Adds a row now that {@code LATEST} takes for the last one of an earlier time, so that it undoes that row and no later one. */
     public synchronized void addRowAfter(
             long ownMillis, List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key)
             throws IOException {
-        long now = awaitRoom(() -> !open.needsCut(clock.millis()));
+        long now = awaitPresent();
         open.add(now, values, source, key, times.next(ownMillis, now));
     }
 
-    /** Returns the time at which a row can be added. */
-    private long awaitRoom(BooleanSupplier hasRoom) throws IOException {
+    private boolean hasRoomForLateRow() {
+        return !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES;
+    }
+
+    private long awaitPresent() throws IOException {
+        return awaitRoomAt(clock::millis);
+    }
+
+    /** A row whose window has closed meanwhile can still count in the first open one, if that is near. So the site is asked, once. */
+    private long awaitOwnTime(long ownMillis) throws IOException {
+        if (!hasAsked && !paused && !closed) {
+            hasAsked = true;
+            cut(Math.max(open.leastUntil(), open.from() + 1), false);
+            long askedUntil = open.from();
+            await(() -> spool.backlog.settledUntil() >= askedUntil, CATCHING_UP_PATIENCE);
+        }
+        long firstOpen = Math.min(spool.backlog.closedUntil(), clock.millis());
+        return awaitRoomAt(
+                () -> ownMillis < firstOpen - OwnTimes.TOLERANCE_MILLIS ? ownMillis : Math.max(ownMillis, firstOpen));
+    }
+
+    private long awaitRoomAt(LongSupplier stamp) throws IOException {
+        awaitRoom(() -> {
+            // The cut that it may need must reach its time.
+            read.noteRecentRow(stamp.getAsLong());
+            return !open.needsCut(stamp.getAsLong());
+        });
+        return stamp.getAsLong();
+    }
+
+    private void awaitRoom(BooleanSupplier hasRoom) throws IOException {
         await(() -> hasRoom.getAsBoolean() || paused || failure() != null || closed, Duration.ofDays(365));
         throwAnyFailure();
         if (closed) throw new IOException("the writer is closed");
         if (paused) throw new IllegalStateException("the writer is paused");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
-        long now = clock.millis();
-        skipAnyFreeze(now);
-        return now;
-    }
-
-    /**
-     * Gives the next few milliseconds of this source to a parcel. The caller must send or {@linkplain Parcel#settle settle} it before
-     * it pauses or closes this writer, and add no rows in any other way.
-     */
-    public synchronized Parcel pack(Packer packer) throws IOException {
-        long now = awaitRoom(() -> sender.siteName.known() != null && !open.needsCut(clock.millis()));
-        var parcel = new Parcel(sender, times, open, now);
-        packer.fill(parcel);
-        parcel.seal(Objects.requireNonNull(sender.siteName.known()));
-        if (parcel.label().from() < parcel.label().until()) spool.notePacked(parcel.label());
-        spool.noteCovered(open.from(), false);
-        return parcel;
-    }
-
-    /**
-     * Packs again the rows of a parcel that may not have been saved whole.
-     *
-     * @param recentAreSaved what {@link Parcel#settle} said
-     */
-    public Parcel repack(Parcel.Label label, boolean recentAreSaved, Packer packer) throws IOException {
-        if (!label.stream().equals(sender.stream))
-            throw new IOException("the last run has yet to finish its rows for the stream " + label.stream());
-        var itsSender = new BatchSender(sender.nodes, label.site(), label.stream(), sender.schema);
-        var parcel = new Parcel(itsSender, times, label, recentAreSaved);
-        packer.fill(parcel);
-        parcel.seal(label.site());
-        return parcel;
-    }
-
-    /** Takes it that another writer, which this one's spool doesn't know of, has sent rows of the same input up to this time. */
-    public synchronized void follow(long untilMillis) {
-        times.follow(untilMillis);
-    }
-
-    public String source() {
-        return open.source;
-    }
-
-    /** Empty until it is known. */
-    public String site() {
-        return Objects.requireNonNullElse(sender.siteName.known(), "");
+        skipAnyFreeze(clock.millis());
     }
 
     /** Flushes a record of the rows, under this writer's lock, before any batch with those rows is kept or sent. */
     public synchronized void flushBeforeEachBatch(Flushable record) {
         prerequisite = record;
+    }
+
+    /**
+     * From now on, covers only time up to which an input is read.
+     *
+     * @param drainedAt gives a time at which all that had reached the input had been added. It is asked before each cut. With
+     *     null, an input is unread only while {@link #addRowAt} waits for room.
+     */
+    public synchronized void coverOnly(@Nullable LongSupplier drainedAt) {
+        read.watch(drainedAt, clock.millis());
     }
 
     /** From now on, time in which this program stands still is a gap, as it must be if the rows' origin doesn't wait. */
@@ -407,9 +396,13 @@ public final class StreamWriter implements AutoCloseable {
             // A sleep or a step forward is covered in spans that a site accepts. After a step back, rows still leave.
             long now = clock.millis();
             skipAnyFreeze(now);
-            while (!closed && !paused && (open.from() < now || !open.isEmpty())) {
-                if (open.isEmpty()) open.startAt(Math.max(open.from(), now - LONGEST_COVERED_GAP_MILLIS));
-                cut(Math.max(open.leastUntil(), Math.min(now, open.from() + 120_000)), false);
+            long until = Math.min(now, read.coverable(now));
+            if (until == now) hasAsked = false;
+            if (closed || paused) return;
+            if (open.from() >= until && open.isEmpty()) cut(0, false);
+            while (open.from() < until || !open.isEmpty()) {
+                if (open.isEmpty()) open.startAt(Math.max(open.from(), until - LONGEST_COVERED_GAP_MILLIS));
+                cut(Math.max(open.leastUntil(), Math.min(until, open.from() + 120_000)), false);
             }
         }
     }
@@ -420,6 +413,7 @@ public final class StreamWriter implements AutoCloseable {
         beginRun();
     }
 
+    /** @param until 0 to keep only the late rows */
     private synchronized void cut(long until, boolean last) throws IOException {
         // A cut that failed has lost its rows, so no later batch may cover their time.
         if (spoolFailure instanceof IOException earlier) throw new IOException(earlier.getMessage(), earlier);
@@ -427,7 +421,7 @@ public final class StreamWriter implements AutoCloseable {
             prerequisite.flush();
             for (List<Batch> parts : late.cut()) spool.addCarried(parts, open.from());
             carrier = LateRows.newCarrier();
-            spool.add(open.cut(until, last));
+            if (until > 0) spool.add(open.cut(until, last));
         } catch (IOException e) {
             spoolFailure = e;
             throw e;

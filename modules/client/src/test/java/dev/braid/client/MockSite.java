@@ -13,8 +13,10 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,9 @@ final class MockSite implements AutoCloseable {
     volatile String site = "";
 
     volatile String error = "";
+
+    /** Whether it saves only one of two batches that overlap, as a real site does. */
+    volatile boolean refusesRivals;
 
     private final HttpServer server;
 
@@ -82,6 +87,33 @@ final class MockSite implements AutoCloseable {
         return found;
     }
 
+    long coveredBy(String source) {
+        return saved.stream()
+                .filter(batch -> batch.source().equals(source))
+                .mapToLong(Batch::until)
+                .max()
+                .orElse(0);
+    }
+
+    /** By each row's round trip. */
+    Map<Long, Long> stamps() {
+        var stamps = new HashMap<Long, Long>();
+        for (Batch batch : saved) {
+            var rows = new Rows(SCHEMA);
+            batch.appendTo(rows);
+            for (int row = 0; row < rows.size(); row++)
+                stamps.put(rows.longs(2).get(row), rows.longs(0).get(row));
+        }
+        return stamps;
+    }
+
+    private static boolean areRivals(Batch one, Batch other) {
+        return one.source().equals(other.source())
+                && one.from() < other.until()
+                && other.from() < one.until()
+                && !one.digest().equals(other.digest());
+    }
+
     private void tellSite(HttpExchange exchange) throws IOException {
         String answer = site;
         exchange.sendResponseHeaders(answer.isEmpty() ? 503 : 200, 0);
@@ -94,18 +126,25 @@ final class MockSite implements AutoCloseable {
         var parser = new BatchParser(SCHEMA);
         Batch batch = (body[0] == '{' ? parser.json(body, 0, body.length, -1) : parser.binary(body)).batch();
         boolean saving;
+        int status = refusalStatus;
+        long covered = coveredUntil;
         synchronized (this) {
             requests.add(String.valueOf(exchange.getRequestURI().getQuery()));
             echoes.add(String.valueOf(exchange.getRequestHeaders().getFirst("Braid-Mark")));
-            saving = saves.test(batch);
+            boolean overlaps = refusesRivals && saved.stream().anyMatch(other -> areRivals(batch, other));
+            saving = !overlaps && saves.test(batch);
+            if (overlaps) {
+                status = 409;
+                covered = coveredBy(batch.source());
+            }
             (saving ? saved : refused).add(batch);
             notifyAll();
         }
         exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
-        exchange.sendResponseHeaders(saving ? 200 : refusalStatus, 0);
+        exchange.sendResponseHeaders(saving ? 200 : status, 0);
         exchange.getResponseBody()
                 .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + ", \"covered_until\": "
-                                + coveredUntil + ", \"mark\": \"" + mark + "\", \"error\": \"" + error + "\"}")
+                                + covered + ", \"mark\": \"" + mark + "\", \"error\": \"" + error + "\"}")
                         .getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }

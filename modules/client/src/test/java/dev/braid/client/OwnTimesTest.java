@@ -8,26 +8,25 @@ import dev.braid.frame.Rows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rows that bring their own times, through a spool and in parcels. A row's number is its round trip. */
+/** Rows that bring their own times, through a spool. A row's number is its round trip. */
 @Timeout(120)
 class OwnTimesTest {
-    private static final StreamWriter.Listener QUIET = (_, _) -> {};
-
     @TempDir
     Path spool;
 
@@ -35,21 +34,12 @@ class OwnTimesTest {
     private final Random random = new Random(60);
 
     OwnTimesTest() throws IOException {
-        site.refusalStatus = 409;
-        site.coveredUntil = Long.MAX_VALUE;
-        site.saves = batch -> site.saved.stream().noneMatch(other -> areRivals(batch, other));
+        site.refusesRivals = true;
     }
 
     @AfterEach
     void stop() {
         site.close();
-    }
-
-    private static boolean areRivals(Batch one, Batch other) {
-        return one.source().equals(other.source())
-                && one.from() < other.until()
-                && other.from() < one.until()
-                && !one.digest().equals(other.digest());
     }
 
     @Test
@@ -73,6 +63,61 @@ class OwnTimesTest {
         saved.forEach((row, stamp) -> assertThat(stamp - own.get(row.intValue()))
                 .isBetween(0L, row % 2 == 0 ? OwnTimes.TOLERANCE_MILLIS : 0));
         assertThat(site.rows()).contains("other 3", "probe 1");
+    }
+
+    /** The clock is moved on by 20 s while the reader waits for room, and the writer has then had four turns to cut. */
+    @Test
+    void noTimeIsCoveredWhileOldRowsKeepTheReaderWaiting() throws Exception {
+        var skew = new AtomicLong(-20_000);
+        InstantSource clock = () -> Instant.now().plusMillis(skew.get());
+        site.saves = batch -> !LateRows.isCarrier(batch);
+        try (var writer = writer(clock)) {
+            writer.addRowAt(clock.millis(), List.of("::1", 0), null, null);
+            var added = new AtomicInteger();
+            var waiting = new AtomicLong();
+            var reader = new FutureTask<>(() -> {
+                for (int row = 1; row <= 800; row = added.incrementAndGet() + 1)
+                    writer.addRowAt(clock.millis() - 60_000 - 10_000L * row, List.of("::1", row), null, null);
+                return writer.addRowAt(waiting.get(), List.of("::1", 801), null, null);
+            });
+            Thread.startVirtualThread(reader);
+            while (added.get() < 500) Thread.sleep(10);
+            Thread.sleep(750);
+            skew.set(0);
+            waiting.set(clock.millis() - 10_000);
+            Thread.sleep(1000);
+            assertThat(site.coveredBy("probe")).isLessThan(waiting.get());
+            site.saves = _ -> true;
+            reader.get();
+        }
+        assertThat(savedTimes()).hasSize(802);
+    }
+
+    @Test
+    void rowsThatAgedInAnUnreadInputCountInTheirOwnWindows() throws Exception {
+        var skew = new AtomicLong(-20_000);
+        InstantSource clock = () -> Instant.now().plusMillis(skew.get());
+        long frozen;
+        try (var writer = writer(clock)) {
+            frozen = clock.millis();
+            writer.coverOnly(() -> frozen);
+            skew.set(0);
+            Thread.sleep(500);
+            for (int row = 2; row < 18; row++)
+                assertThat(writer.addRowAt(frozen + 1000L * row, List.of("::1", row), null, null))
+                        .isFalse();
+            Thread.sleep(500);
+        }
+        assertThat(savedTimes())
+                .hasSize(16)
+                .allSatisfy((row, stamp) -> assertThat(stamp).isEqualTo(frozen + 1000 * row));
+        assertThat(site.coveredBy("probe")).isLessThan(frozen + 18_000);
+    }
+
+    private StreamWriter writer(InstantSource clock) throws IOException {
+        var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), "ams", "m", MockSite.SCHEMA);
+        return new StreamWriter(
+                sender, "probe", MockSite.SCHEMA, new Spool(spool, MockSite.SCHEMA), (_, _) -> {}, clock);
     }
 
     @Test
@@ -99,10 +144,7 @@ class OwnTimesTest {
         var own = new ArrayList<Long>();
         long second = System.currentTimeMillis() / 1000;
         for (int behind : new int[] {0, 3000}) {
-            var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), "ams", "m", MockSite.SCHEMA);
-            InstantSource clock = InstantSource.offset(InstantSource.system(), Duration.ofMillis(-behind));
-            try (var writer = new StreamWriter(
-                    sender, "probe", MockSite.SCHEMA, new Spool(spool, MockSite.SCHEMA), QUIET, clock)) {
+            try (var writer = writer(InstantSource.offset(InstantSource.system(), Duration.ofMillis(-behind)))) {
                 for (int row = 0; row < 300; row++) {
                     own.add(1000 * (second - random.nextInt(12)));
                     writer.addRowAt(
@@ -128,60 +170,9 @@ class OwnTimesTest {
                         .toList());
     }
 
-    /** Its packer and two heirs each send a drawn share of a parcel, in a drawn order. The heirs' input may have lost rows. */
-    @Test
-    void whoeverCompletesAParcelEachRowCountsOnce() throws Exception {
-        var sender = new BatchSender(Nodes.of("t", "http://" + site.address()), "ams", "m", MockSite.SCHEMA);
-        var expected = new ArrayList<Long>();
-        try (var writer = new StreamWriter(sender, "probe", MockSite.SCHEMA, spool, QUIET)) {
-            for (int draw = 0; draw < 40; draw++) {
-                var ages = new HashMap<Long, Integer>();
-                for (long row = 0; row < 8; row++) ages.put(100L * draw + row, random.nextInt(9000) - 1000);
-                Parcel packed = writer.pack(parcel -> fill(parcel, ages));
-                var steps = new ArrayList<Step>();
-                steps.add(() -> packed.sendLate(QUIET));
-                steps.add(() -> {
-                    try {
-                        packed.sendRecent(QUIET);
-                    } catch (RefusedException refusal) {
-                        assertThat(refusal.status()).isEqualTo(409);
-                    }
-                });
-                steps.add(() -> Parcel.settle(packed.label(), sender, _ -> {}));
-                steps.removeIf(_ -> random.nextInt(3) == 0);
-                for (int heir = 0; heir < 2; heir++)
-                    steps.add(() -> {
-                        ages.keySet().removeIf(_ -> random.nextInt(10) == 0);
-                        boolean saved = Parcel.settle(packed.label(), sender, _ -> {});
-                        writer.repack(packed.label(), saved, parcel -> fill(parcel, ages))
-                                .sendLate(QUIET);
-                    });
-                Collections.shuffle(steps, random);
-                for (Step step : steps) step.take();
-                expected.addAll(ages.keySet());
-            }
-        }
-        assertThat(savedTimes()).containsKeys(expected.toArray(Long[]::new));
-    }
-
-    private interface Step {
-        void take() throws Exception;
-    }
-
-    private static void fill(Parcel parcel, Map<Long, Integer> ages) {
-        ages.forEach((row, age) -> parcel.add(parcel.packedMillis() - age, List.of("::1", row), null, row / 4));
-    }
-
     /** By each row's number. It fails if one is saved twice. */
     private Map<Long, Long> savedTimes() {
         assertThat(site.rows()).doesNotHaveDuplicates();
-        var times = new HashMap<Long, Long>();
-        for (Batch batch : site.saved) {
-            var rows = new Rows(MockSite.SCHEMA);
-            batch.appendTo(rows);
-            for (int row = 0; row < rows.size(); row++)
-                times.put(rows.longs(2).get(row), rows.longs(0).get(row));
-        }
-        return times;
+        return site.stamps();
     }
 }

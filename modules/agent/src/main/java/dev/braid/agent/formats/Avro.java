@@ -158,6 +158,7 @@ public final class Avro extends MessageFormat {
             String name = type == null ? "" : type.getName();
             if (name.equals("date"))
                 return JSON.textNode(LocalDate.ofEpochDay(number).toString());
+            if (name.startsWith("time-")) return JSON.pojoNode(new JsonLines.TimeOfDay(number));
             if (!name.contains("timestamp-")) return JSON.numberNode(number);
             Instant time = Instant.EPOCH.plus(
                     number,

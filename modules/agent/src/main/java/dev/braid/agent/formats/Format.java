@@ -40,6 +40,11 @@ public interface Format {
             return null;
         }
 
+        /** Whether the message has a time, for rows that bring none. */
+        default boolean hasTime() {
+            return false;
+        }
+
         /** Takes a message from the tool that wrote the input. */
         default void remark(String message) {}
 

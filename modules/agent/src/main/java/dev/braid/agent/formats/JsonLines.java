@@ -2,6 +2,7 @@ package dev.braid.agent.formats;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -17,17 +18,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** JSON objects whose fields are the columns. A column that is left out is null. */
 public final class JsonLines implements Format {
     private static final int MOST_UNKNOWN_NAMES = 1000;
+    private static final Pattern TIME_NAME = Pattern.compile("(?i)[@_]*(ts|time|time_?stamp|date_?time)");
 
     private final Set<String> unknownNames = ConcurrentHashMap.newKeySet();
     private final Schema schema;
     private final TextValues values;
 
     private final Map<String, FieldPath> paths = new HashMap<>();
+
+    /** Since midnight, in the unit of its Avro schema. */
+    record TimeOfDay(long count) {}
 
     /** @param isOptional whether a record may lack it. Otherwise a misspelt path would make every value null. */
     private record FieldPath(JsonPointer pointer, boolean isOptional) {
@@ -67,7 +73,7 @@ public final class JsonLines implements Format {
 
     void read(JsonNode object, Sink sink) throws IOException {
         var row = new ArrayList<@Nullable Object>(schema.size());
-        for (Field field : schema.fields()) row.add(value(object, field));
+        for (Field field : schema.fields()) row.add(value(object, field, sink));
         for (Map.Entry<String, JsonNode> other : object.properties())
             if (isUnknown(other.getKey()) && !other.getValue().isNull() && unknownNames.size() < MOST_UNKNOWN_NAMES)
                 unknownNames.add(other.getKey());
@@ -85,18 +91,22 @@ public final class JsonLines implements Format {
         return true;
     }
 
-    /** Only Avro has binary fractions, which may not be finite. */
+    /** Only Avro has binary fractions, which may not be finite. A float's shortest digits would change a large whole number. */
     private static Number numberOf(JsonNode value) {
         if (value.isLong() || value.isInt()) return value.longValue();
-        if (value.isDouble()) return value.doubleValue();
+        double binary = value.isDouble() || value.isFloat() ? value.doubleValue() : Double.NaN;
+        if (value.isDouble() || (binary == Math.rint(binary) && Math.abs(binary) < 0x1p63)) return binary;
         return value.isFloat() ? Double.valueOf(value.asText()) : TextValues.plainNumber(value.asText());
     }
 
-    private static boolean couldBeFor(Field column, JsonNode value) {
-        return !column.name().equals("ts") || value.isContainerNode() || UnknownFields.couldBeTime(value.asText());
+    /** Where a record has a time already, only a field that is called a time, too, casts doubt on that. */
+    private static boolean couldBeFor(Field column, String name, JsonNode value, Sink sink) {
+        if (!column.name().equals("ts")) return true;
+        if (sink.hasTime() && !TIME_NAME.matcher(name).matches()) return false;
+        return value.isContainerNode() || UnknownFields.couldBeTime(value.asText());
     }
 
-    private @Nullable Object value(JsonNode object, Field field) {
+    private @Nullable Object value(JsonNode object, Field field, Sink sink) {
         FieldPath path = paths.get(field.name());
         JsonNode value = path != null ? path.in(object) : object.path(field.name());
         if (value.isMissingNode()
@@ -104,12 +114,17 @@ public final class JsonLines implements Format {
                 && !field.added()
                 && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
             for (Map.Entry<String, JsonNode> other : object.properties())
-                if (isUnknown(other.getKey()) && couldBeFor(field, other.getValue()))
+                if (isUnknown(other.getKey()) && couldBeFor(field, other.getKey(), other.getValue(), sink))
                     throw new MalformedException(UnknownFields.complaint(other.getKey(), field.name()));
         if (value.isContainerNode()) throw new MalformedException(field.name() + " must be a single value");
         if (value.isMissingNode() || value.isNull()) return null;
         if (value instanceof POJONode held && held.getPojo() instanceof Instant time)
             return field.type().equals(Type.TIMESTAMP) ? (Object) time.toEpochMilli() : time.toString();
+        if (value instanceof POJONode held && held.getPojo() instanceof TimeOfDay(long count)) {
+            if (field.type().equals(Type.TIMESTAMP))
+                throw new MalformedException(field.name() + " is a time of day, with no date");
+            value = LongNode.valueOf(count);
+        }
         return switch (field.type().kind()) {
             case VARCHAR -> value.asText();
             case BIGINT, DECIMAL, DOUBLE -> value.isNumber() ? numberOf(value) : values.parse(field, value.asText());

@@ -1,7 +1,7 @@
 package dev.braid.agent.formats;
 
 import dev.braid.client.Parcel;
-import dev.braid.client.StreamWriter;
+import dev.braid.client.ParcelWriter;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
@@ -13,8 +13,14 @@ public interface ParcelInput {
     interface Feed {
         void parse(byte[] message, Format.Sink rows) throws IOException;
 
-        /** @param recordMillis when the row became known */
-        void add(List<@Nullable Object> values, long recordMillis, Parcel parcel);
+        /** The row's own time, if it brings one that counts. */
+        long timeOf(List<@Nullable Object> values, long otherwise);
+
+        /** @param arrivedMillis when the row reached the input */
+        void add(List<@Nullable Object> values, long ownMillis, long arrivedMillis, Parcel parcel);
+
+        /** Throws if the rows so far lack values that the stream has a column for. */
+        void checkColumns();
 
         void skipped(MalformedException cause);
 
@@ -22,8 +28,8 @@ public interface ParcelInput {
     }
 
     /** Returns only after {@link #stop}. */
-    void follow(StreamWriter writer) throws IOException, InterruptedException;
+    void follow(ParcelWriter writer, Feed feed) throws IOException, InterruptedException;
 
-    /** Waits a while for the last parcel. */
-    void stop() throws InterruptedException;
+    /** Waits a while for the last parcel. Returns whether it is saved. */
+    boolean stop() throws InterruptedException;
 }

@@ -113,6 +113,7 @@ public final class Records {
     /** A value's text, with a number written out in digits unless its exponent would make that endless. */
     static String plainText(JsonNode value) {
         return value.isFloatingPointNumber()
+                        && Double.isFinite(value.doubleValue())
                         && Math.abs((long) value.decimalValue().scale()) < 100
                 ? value.decimalValue().toPlainString()
                 : value.asText();

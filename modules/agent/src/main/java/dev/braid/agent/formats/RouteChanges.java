@@ -96,7 +96,7 @@ public final class RouteChanges {
         // Now, while its line is known. A replay makes the change much later.
         RowValues.append(checked, row);
         checked.truncate(0);
-        if (keepsTimes) OwnTimes.isLate(millis, System.currentTimeMillis());
+        if (keepsTimes) OwnTimes.check(millis, System.currentTimeMillis());
         sink.change(millis, rows -> {
             sessions.add(withPeer ? peer : ANY_PEER, remembered(route), sentTime(millis));
             rows.row(row);

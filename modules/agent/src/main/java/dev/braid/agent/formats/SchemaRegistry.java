@@ -61,7 +61,9 @@ public final class SchemaRegistry {
             // Old records outlive the subjects that they were written with.
             String its = "subjects/" + subject.replace("+", "%20") + "/versions/"
                     + reference.path("version").asInt() + "?deleted=true";
-            if (seen.size() < MOST_SCHEMAS && seen.add(its)) parse(its, parser, seen, sink);
+            // As in Confluent's serializers, the first version of a type that is met stands for all.
+            if (seen.size() < MOST_SCHEMAS && seen.add(reference.path("name").asText(its)))
+                parse(its, parser, seen, sink);
         }
         try {
             return parser.setValidateDefaults(false).parse(reply.path("schema").asText());

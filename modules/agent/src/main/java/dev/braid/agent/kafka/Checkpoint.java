@@ -34,11 +34,13 @@ record Checkpoint(
             Pattern.compile("braid (READING|TAKING_OVER|STOPPED) (\\S+) (\\d{1,9})(?: (\\S+))?(?: (\\{.*})|.*)");
 
     /**
-     * @param number counts the reader's commits
-     * @param coveredUntil the end of one of the source's saved batches
+     * @param number counts the group's commits
+     * @param epoch is greater for each run that takes the group over. Release 0.7 left it out, and so has 0.
+     * @param coveredUntil from where the site may be waiting for the source, or zero
      */
     record Note(
             long number,
+            long epoch,
             String cluster,
             String site,
             String source,
@@ -79,6 +81,15 @@ record Checkpoint(
 
     long number() {
         return note == null ? 0 : note.number();
+    }
+
+    long epoch() {
+        return note == null ? 0 : note.epoch();
+    }
+
+    /** Whether another run has taken the group over from this one. If Kafka has lost a commit, two runs can have one epoch. */
+    boolean replaces(long runEpoch, String runReader) {
+        return epoch() > runEpoch || (epoch() == runEpoch && !reader.isEmpty() && !reader.equals(runReader));
     }
 
     Parcel.@Nullable Label parcel() {

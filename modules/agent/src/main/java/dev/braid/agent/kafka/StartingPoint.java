@@ -14,7 +14,8 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
     static StartingPoint of(
             Checkpoint committed, @Nullable Checkpoint spooled, String cluster, String topicId, TopicOptions options) {
         boolean hasOffsets = !committed.partitions().isEmpty();
-        boolean isOwn = spooled != null && (!hasOffsets || spooled.reader().equals(committed.reader()));
+        boolean isOwn = spooled != null
+                && (!hasOffsets || spooled.reader().equals(committed.reader()) || hasLostTakeOver(committed, spooled));
         Checkpoint chosen = spooled != null && isOwn && knowsMore(spooled, committed) ? spooled : committed;
         String reader =
                 spooled != null && isOwn ? spooled.reader() : UUID.randomUUID().toString();
@@ -35,7 +36,13 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
         return new StartingPoint(chosen, reader, chosen.partitions().isEmpty() && !options.fromBeginning);
     }
 
+    /** Kafka has gone back to a run from before the spool's. */
+    private static boolean hasLostTakeOver(Checkpoint committed, Checkpoint spooled) {
+        return !committed.reader().isEmpty() && committed.epoch() > 0 && spooled.epoch() > committed.epoch();
+    }
+
     private static boolean knowsMore(Checkpoint spooled, Checkpoint committed) {
+        if (hasLostTakeOver(committed, spooled)) return true;
         if (spooled.note() != null || committed.note() != null) return spooled.number() > committed.number();
         // Earlier releases committed a second behind their spools, and not at all during a take-over.
         return !committed.state().equals("TAKING_OVER")

@@ -1,7 +1,6 @@
 package dev.braid.agent.kafka;
 
 import dev.braid.client.Parcel;
-import dev.braid.client.StreamWriter;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -14,12 +13,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CloseOptions.GroupMembershipOperation;
@@ -27,8 +30,8 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -42,37 +45,59 @@ final class Tenure implements ConsumerRebalanceListener {
     private static final String INSTANCE = "braid-agent";
     private static final Duration JOINING = Duration.ofSeconds(30);
 
-    /** The site's window waits meanwhile. */
-    private static final Duration COMMITTING = Duration.ofSeconds(2);
+    /** The brokers may take this long for an answer. The site's window waits meanwhile. */
+    static final Duration SILENCE = Duration.ofSeconds(2);
+
+    /** Of all partitions together, since each has some that wait for their turn. */
+    private static final int MOST_WAITING_BYTES = 32 << 20, MOST_WAITING_RECORDS = 100_000;
+
+    /** A run's title to the group, which its first commit gives it. */
+    record Title(long epoch, String reader) {}
+
+    /** Whom the site may be waiting for, and from when, or else zero. */
+    record Coverage(String site, String source, long until) {}
 
     final KafkaConsumer<byte[], byte[]> consumer;
-
-    /** Whether the last commit came from this spool. */
-    boolean hasOwnSpool;
+    final int recordsPerPoll;
 
     private final Admin admin;
     private final TopicOptions options;
     private final Path spool;
+    private final String topicId;
+    private final int partitions;
     private String cluster = "";
-    private String topicId = "";
-    private String reader = "";
+    private Title title = new Title(0, "");
     private long number;
     private @Nullable Checkpoint committed;
-    private boolean wasAssigned;
+    private boolean wasRebalanced;
 
-    Tenure(Admin admin, Properties common, TopicOptions options, Path spool) {
+    Tenure(Admin admin, Properties common, TopicOptions options, Path spool)
+            throws ExecutionException, InterruptedException {
         this.admin = admin;
         this.options = options;
         this.spool = spool;
+        TopicDescription topic = describe(admin, options, new DescribeTopicsOptions());
+        topicId = topic.topicId().toString();
+        partitions = topic.partitions().size();
+        recordsPerPoll = Math.clamp(MOST_WAITING_RECORDS / partitions, 100, 10_000);
         var settings = new Properties();
         settings.putAll(Map.of(
-                "max.poll.records", "50000",
-                "fetch.max.bytes", String.valueOf(8 << 20),
-                "max.partition.fetch.bytes", String.valueOf(4 << 20),
+                "max.poll.records",
+                String.valueOf(recordsPerPoll),
+                "fetch.max.bytes",
+                String.valueOf(8 << 20),
+                "max.partition.fetch.bytes",
+                String.valueOf(Math.clamp(MOST_WAITING_BYTES / partitions, 64 << 10, 4 << 20)),
+                // A fetch for the partition that holds the others back waits behind one for quiet partitions.
+                "fetch.max.wait.ms",
+                "50",
                 // So that a rebalance knows of new partitions, and a successor is noticed soon.
-                "metadata.max.age.ms", "2000",
-                "heartbeat.interval.ms", "500",
-                "session.timeout.ms", "10000"));
+                "metadata.max.age.ms",
+                "2000",
+                "heartbeat.interval.ms",
+                "500",
+                "session.timeout.ms",
+                "10000"));
         settings.putAll(common);
         settings.putAll(Map.of(
                 "group.id", options.group,
@@ -88,46 +113,56 @@ final class Tenure implements ConsumerRebalanceListener {
         consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Joins, and returns where to go on, with a place for every partition.
+    /**
+     * Joins, and returns where to go on, with a place for every partition.
      *
-     * @param ownMembers the ids that this run has had. Once it has any, it takes the group from no other agent. */
-    Checkpoint begin(Set<String> ownMembers) throws IOException, ExecutionException, InterruptedException {
-        TopicDescription topic = describe();
-        topicId = topic.topicId().toString();
+     * @param held null if this run has yet to take the group over. Once it has, it takes the group from no later run.
+     */
+    Checkpoint begin(@Nullable Title held) throws IOException, ExecutionException, InterruptedException {
         // Clusters that were set up from one recipe can have equal ids.
         cluster = Digest.of(admin.describeCluster().clusterId().get() + " " + options.brokers)
                 .toString();
-        checkGroupIsOwn(ownMembers);
-        try {
-            join(topic.partitions().size());
-        } finally {
-            if (!consumer.groupMetadata().memberId().isEmpty())
-                ownMembers.add(consumer.groupMetadata().memberId());
-        }
-        var offsets = new TreeMap<Integer, OffsetAndMetadata>();
-        // The consumer would wait for the leaders' epochs that it read here, which may be another topic's.
-        admin.listConsumerGroupOffsets(options.group)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .forEach((partition, offset) -> {
-                    if (offset != null && consumer.assignment().contains(partition))
-                        offsets.put(partition.partition(), offset);
-                });
+        checkGroupIsOwn();
+        // Joining would fence a successor.
+        if (held != null) lastCommit(held);
+        join();
+        Checkpoint last = lastCommit(held);
         Checkpoint spooled = SpooledCheckpoint.read(spool, options, topicId);
-        var start = StartingPoint.of(Checkpoint.of(offsets), spooled, cluster, topicId, options);
+        var start = StartingPoint.of(last, spooled, cluster, topicId, options);
         Checkpoint found = start.checkpoint();
-        reader = start.reader();
-        hasOwnSpool = reader.equals(found.reader());
+        // The clock keeps epochs rising when an operator sets the offsets, which drops the notes.
+        long lastEpoch = Math.max(last.epoch(), spooled == null ? 0 : spooled.epoch());
+        title = held != null ? held : new Title(Math.max(lastEpoch + 1, System.currentTimeMillis()), start.reader());
         number = Math.max(found.number(), spooled == null ? 0 : spooled.number());
         var places = new TreeMap<>(found.partitions());
         (start.skipsThePast()
                         ? consumer.endOffsets(consumer.assignment())
                         : consumer.beginningOffsets(consumer.assignment()))
                 .forEach((partition, offset) -> places.putIfAbsent(partition.partition(), new Place(offset, 0, null)));
-        return new Checkpoint(topicId, reader, found.state(), found.note(), places, found.ends());
+        return new Checkpoint(topicId, title.reader(), found.state(), found.note(), places, found.ends());
     }
 
-    private void checkGroupIsOwn(Set<String> ownMembers) throws ExecutionException, InterruptedException {
+    Title title() {
+        return title;
+    }
+
+    private Checkpoint lastCommit(@Nullable Title held) throws IOException, ExecutionException, InterruptedException {
+        var offsets = new TreeMap<Integer, OffsetAndMetadata>();
+        // The consumer would wait for the leaders' epochs that it read here, which may be another topic's.
+        admin.listConsumerGroupOffsets(options.group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .forEach((partition, offset) -> {
+                    if (offset != null && partition.topic().equals(options.topic) && partition.partition() < partitions)
+                        offsets.put(partition.partition(), offset);
+                });
+        Checkpoint last = Checkpoint.of(offsets);
+        if (held != null && last.replaces(held.epoch(), held.reader()))
+            throw new MalformedException("another agent has taken over the group " + options.group);
+        return last;
+    }
+
+    private void checkGroupIsOwn() throws ExecutionException, InterruptedException {
         try {
             Map<String, ConsumerGroupDescription> groups =
                     admin.describeConsumerGroups(List.of(options.group)).all().get();
@@ -137,51 +172,65 @@ final class Tenure implements ConsumerRebalanceListener {
                                 .anyMatch(each -> !each.topic().equals(options.topic)))
                     throw new MalformedException(
                             "the group " + options.group + " has other consumers; give the agent its own");
-                if (!ownMembers.isEmpty() && !ownMembers.contains(member.consumerId()))
-                    throw new FencedInstanceIdException(member.consumerId());
             }
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof GroupIdNotFoundException)) throw e;
         }
     }
 
-    private void join(int partitions) {
+    private void join() {
         consumer.subscribe(List.of(options.topic), this);
         for (long began = System.nanoTime(); consumer.assignment().size() < partitions; ) {
             if (System.nanoTime() - began > JOINING.toNanos())
                 throw new TimeoutException("the group " + options.group + " has not given the agent every partition");
             // A successor inherits its predecessor's partitions, though the topic may have gained some.
-            if (wasAssigned) consumer.enforceRebalance();
-            wasAssigned = false;
+            if (wasRebalanced && !consumer.assignment().isEmpty()) consumer.enforceRebalance();
+            wasRebalanced = false;
             consumer.poll(Duration.ofMillis(100));
         }
-        wasAssigned = false;
+        wasRebalanced = false;
     }
 
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        wasAssigned = true;
-        consumer.pause(partitions);
-        for (TopicPartition partition : partitions) consumer.seek(partition, 0);
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+        wasRebalanced = true;
+        consumer.pause(assigned);
+        for (TopicPartition partition : assigned) consumer.seek(partition, 0);
     }
 
     @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+        wasRebalanced = true;
+    }
 
     /** The group may have had another reader between two assignments, so a second one ends this tenure. */
     ConsumerRecords<byte[], byte[]> poll(Duration patience) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(patience);
-        if (wasAssigned) throw new TimeoutException("the group " + options.group + " has been rebalanced");
+        if (wasRebalanced) throw new TimeoutException("the group " + options.group + " has been rebalanced");
         return records;
+    }
+
+    /** The offset after each partition's last committed record. */
+    Map<TopicPartition, Long> ends() throws ExecutionException, InterruptedException {
+        Map<TopicPartition, OffsetSpec> all = IntStream.range(0, partitions)
+                .boxed()
+                .collect(Collectors.toMap(each -> new TopicPartition(options.topic, each), _ -> OffsetSpec.latest()));
+        var ends = new HashMap<TopicPartition, Long>();
+        admin.listOffsets(
+                        all, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs((int) SILENCE.toMillis()))
+                .all()
+                .get()
+                .forEach((partition, end) -> ends.put(partition, end.offset()));
+        return ends;
     }
 
     /** Kafka takes offsets by a topic's name, so they would skip the first records of a new one with that name. */
     void checkTopic() throws ExecutionException, InterruptedException {
-        TopicDescription topic = describe();
+        TopicDescription topic = describePromptly(admin, options);
         if (!topic.topicId().toString().equals(topicId))
             throw new MalformedException(
                     options.topic + " was deleted and made again; start the agent again to read it from its beginning");
-        if (topic.partitions().size() > consumer.assignment().size())
+        if (topic.partitions().size() > partitions)
             throw new TimeoutException(options.topic + " has gained partitions");
     }
 
@@ -191,17 +240,18 @@ final class Tenure implements ConsumerRebalanceListener {
             Map<Integer, Place> saved,
             Parcel.@Nullable Label parcel,
             Map<Integer, Place> ends,
-            StreamWriter writer)
+            Coverage coverage)
             throws IOException {
-        var note = new Checkpoint.Note(++number, cluster, writer.site(), writer.source(), writer.savedUntil(), parcel);
-        var next = new Checkpoint(topicId, reader, state, note, new TreeMap<>(saved), new TreeMap<>(ends));
+        var note = new Checkpoint.Note(
+                ++number, title.epoch(), cluster, coverage.site(), coverage.source(), coverage.until(), parcel);
+        var next = new Checkpoint(topicId, title.reader(), state, note, new TreeMap<>(saved), new TreeMap<>(ends));
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         for (Map.Entry<Integer, Place> place : saved.entrySet())
             if (place.getKey() == 0 || changes(next, place.getKey()))
                 offsets.put(
                         new TopicPartition(options.topic, place.getKey()),
                         next.offsetOf(place.getKey(), place.getValue(), note));
-        consumer.commitSync(offsets, COMMITTING);
+        consumer.commitSync(offsets, SILENCE);
         committed = next;
         new SpooledCheckpoint(options.topic, options.group, next).write(spool);
     }
@@ -218,15 +268,21 @@ final class Tenure implements ConsumerRebalanceListener {
     /** An operator can set a group's offsets only once it is empty. */
     void leave() {
         consumer.close(CloseOptions.groupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP)
-                .withTimeout(COMMITTING));
+                .withTimeout(SILENCE));
     }
 
     void abandon() {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
 
-    private TopicDescription describe() throws ExecutionException, InterruptedException {
-        return admin.describeTopics(List.of(options.topic))
+    static TopicDescription describePromptly(Admin admin, TopicOptions options)
+            throws ExecutionException, InterruptedException {
+        return describe(admin, options, new DescribeTopicsOptions().timeoutMs((int) SILENCE.toMillis()));
+    }
+
+    private static TopicDescription describe(Admin admin, TopicOptions options, DescribeTopicsOptions patience)
+            throws ExecutionException, InterruptedException {
+        return admin.describeTopics(List.of(options.topic), patience)
                 .allTopicNames()
                 .get()
                 .values()

@@ -1,27 +1,27 @@
 package dev.braid.agent.kafka;
 
 import dev.braid.agent.formats.ParcelInput;
-import dev.braid.client.BatchSender;
 import dev.braid.client.Parcel;
-import dev.braid.client.RefusedException;
+import dev.braid.client.ParcelWriter;
 import dev.braid.client.StreamWriter;
 import dev.braid.platform.PropertiesFile;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -37,55 +37,46 @@ public final class TopicReader implements ParcelInput {
         void take() throws IOException, ExecutionException, InterruptedException;
     }
 
-    /** Between two parcels, and for each of a parcel's carriers, which the site must remember. */
-    private static final long PACE_MILLIS = 100;
-
     private static final Duration RETRY = Duration.ofSeconds(1);
+
+    /** From a successor's joining to its first commit, which says that it is one. */
+    private static final Duration TAKING_OVER = Duration.ofSeconds(2);
+
     private static final long STOPPING_SECONDS = 30;
 
     private final TopicOptions options;
     private final Path spool;
-    private final BatchSender sender;
-    private final StreamWriter.Listener listener;
-    private final Feed feed;
+    private final Consumer<String> log;
     private final Properties settings;
     private final CountDownLatch ended = new CountDownLatch(1);
-    private final Set<String> ownMembers = new HashSet<>();
     private @Nullable Admin admin;
     private @Nullable Tenure tenure;
+    private Tenure.@Nullable Title title;
     private @Nullable Checkpoint start;
-    private boolean recentAreSaved;
+    private boolean hasRead;
     private volatile boolean isStopping;
 
-    /** Waits for the brokers, and takes the group over. That must come before the source's writer covers any time. */
-    public TopicReader(TopicOptions options, Path spool, BatchSender sender, StreamWriter.Listener listener, Feed feed)
+    /** Waits for the brokers, takes the group over, and waits until the last agent has left the spool. It needs no site. */
+    public TopicReader(TopicOptions options, Path spool, Consumer<String> log)
             throws IOException, InterruptedException {
         this.options = options;
         this.spool = spool;
-        this.sender = sender;
-        this.listener = listener;
-        this.feed = feed;
+        this.log = log;
         settings = PropertiesFile.read(options.settings);
         settings.setProperty("bootstrap.servers", options.brokers);
         settings.putIfAbsent("request.timeout.ms", "10000");
         settings.putIfAbsent("default.api.timeout.ms", settings.getProperty("request.timeout.ms"));
         patiently(this::takeOver);
-        if (!Objects.requireNonNull(tenure).hasOwnSpool) endPredecessor(Objects.requireNonNull(start));
+        for (; ParcelWriter.isInUse(spool); Thread.sleep(RETRY))
+            log.accept("waiting for another agent to leave " + spool);
     }
 
     @Override
-    public void follow(StreamWriter writer) throws IOException, InterruptedException {
+    public void follow(ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
         try {
-            writer.pause();
-            // The spool of an earlier release has records that the offsets are about to pass.
-            while (writer.unsentBytes() > 0) Thread.sleep(10);
             patiently(() -> {
-                try {
-                    if (tenure == null) takeOver();
-                    read(Objects.requireNonNull(tenure), Objects.requireNonNull(start), writer);
-                } finally {
-                    writer.pause();
-                }
+                if (tenure == null) takeOverAgain(writer);
+                read(Objects.requireNonNull(tenure), Objects.requireNonNull(start), writer, feed);
             });
         } finally {
             if (tenure != null) tenure.leave();
@@ -95,93 +86,152 @@ public final class TopicReader implements ParcelInput {
 
     /** Waits a while for the last parcel, so that the offsets show all that is saved. */
     @Override
-    public void stop() throws InterruptedException {
+    public boolean stop() throws InterruptedException {
         isStopping = true;
-        if (!ended.await(STOPPING_SECONDS, TimeUnit.SECONDS)) feed.log("the next run finishes the last records");
+        return ended.await(STOPPING_SECONDS, TimeUnit.SECONDS);
     }
 
+    /** Its first commit changes only the epoch, and gives a new group its start. */
     private void takeOver() throws IOException, ExecutionException, InterruptedException {
-        if (admin == null) admin = Admin.create(settings);
-        tenure = new Tenure(admin, settings, options, spool);
-        start = tenure.begin(ownMembers);
-        recentAreSaved =
-                start.parcel() instanceof Parcel.Label parcel && Parcel.settle(parcel, sender, listener::delayed);
+        var held = new Tenure(admin(), settings, options, spool);
+        tenure = held;
+        Checkpoint found = held.begin(title);
+        start = found;
+        // The spool of release 0.6 has records that the offsets are about to pass.
+        if (found.note() == null && StreamWriter.hasUnsentRows(spool)) return;
+        commit(held, Checkpoint.READING, found.partitions(), found.parcel(), found.ends(), coverageOf(found));
     }
 
-    /** An agent that is gone with its spool can't tell the site not to wait for it. */
-    private void endPredecessor(Checkpoint found) throws InterruptedException {
-        if (!(found.note() instanceof Checkpoint.Note last)
-                || found.state().equals(Checkpoint.STOPPED)
-                || last.site().isEmpty()) return;
-        // If it is alive, it stops meanwhile. It may have this source's name.
-        Thread.sleep(RETRY.multipliedBy(2));
-        Parcel.endRun(sender, last.site(), last.source(), last.coveredUntil() - 1, listener::delayed);
-    }
-
-    private void read(Tenure held, Checkpoint from, StreamWriter writer)
-            throws IOException, ExecutionException, InterruptedException {
-        var saved = new TreeMap<>(from.partitions());
-        if (from.note() instanceof Checkpoint.Note last) writer.follow(last.coveredUntil());
-        if (from.parcel() instanceof Parcel.Label label) {
-            writer.follow(label.until());
-            var starts = new TreeMap<>(saved);
-            starts.keySet().retainAll(from.ends().keySet());
-            var again = new TopicRows(held, options.topic, starts, feed);
-            again.fetchUpTo(from.ends());
-            writer.repack(label, recentAreSaved, again::fill).sendLate(listener);
-            saved.putAll(from.ends());
-        }
-        var rows = new TopicRows(held, options.topic, saved, feed);
-        held.commit(Checkpoint.READING, saved, null, Map.of(), writer);
-        while (!isStopping) {
-            writer.throwAnyFailure();
-            if (rows.isEmpty()) rows.fetch();
-            writer.resume();
-            if (rows.isEmpty()) held.commit(Checkpoint.READING, saved, null, Map.of(), writer);
-            else sendParcel(held, rows, saved, writer);
-        }
-        held.commit(Checkpoint.STOPPED, saved, null, Map.of(), writer);
-    }
-
-    private void sendParcel(Tenure held, TopicRows rows, Map<Integer, Place> saved, StreamWriter writer)
-            throws IOException, InterruptedException {
-        Parcel parcel = writer.pack(rows::fill);
-        Parcel.Label label = parcel.label();
-        var ends = new TreeMap<>(rows.places);
-        ends.entrySet().removeAll(saved.entrySet());
+    /**
+     * An agent that has lost its brokers tells the site not to wait. One that has lost its whole network must not, since the site may
+     * be holding its windows. So the site has to answer first, and the brokers have to fail after that.
+     */
+    private void takeOverAgain(ParcelWriter writer) throws IOException, ExecutionException, InterruptedException {
+        boolean mayPause = writer.awaitedFrom() > 0 && writer.reachesSite();
         try {
-            held.commit(Checkpoint.READING, saved, label, ends, writer);
-        } catch (KafkaException | IOException e) {
-            // The site is waiting for that span.
-            Parcel.settle(label, sender, listener::delayed);
+            if (mayPause) Tenure.describePromptly(admin(), options);
+            takeOver();
+        } catch (KafkaException | ExecutionException e) {
+            if (mayPause) writer.pause();
             throw e;
         }
-        try {
-            parcel.sendRecent(listener);
-        } catch (RefusedException refusal) {
-            if (refusal.blamesContent()) held.commit(Checkpoint.READING, saved, label.unsent(), ends, writer);
-            throw refusal;
+    }
+
+    private Admin admin() {
+        if (admin == null) admin = Admin.create(settings);
+        return admin;
+    }
+
+    private static Tenure.Coverage coverageOf(Checkpoint found) {
+        return found.note() instanceof Checkpoint.Note last && !found.state().equals(Checkpoint.STOPPED)
+                ? new Tenure.Coverage(last.site(), last.source(), last.coveredUntil())
+                : new Tenure.Coverage("", "", 0);
+    }
+
+    private void read(Tenure held, Checkpoint from, ParcelWriter writer, Feed feed)
+            throws IOException, ExecutionException, InterruptedException {
+        var saved = new TreeMap<>(from.partitions());
+        if (from.parcel() instanceof Parcel.Label label && !from.ends().isEmpty()) {
+            var starts = new TreeMap<>(saved);
+            starts.keySet().retainAll(from.ends().keySet());
+            writer.finish(label, new TopicRows(held, options.topic, starts, feed).fetchUpTo(from.ends()));
+            saved.putAll(from.ends());
         }
-        parcel.sendLate(listener);
-        saved.putAll(ends);
-        long pace = Math.max(label.until() - label.packedMillis(), PACE_MILLIS * Math.max(1, parcel.carriers()));
-        Thread.sleep(Math.clamp(label.packedMillis() + pace - System.currentTimeMillis(), 0, RETRY.toMillis()));
+        writer.sendLeftovers();
+        var rows = new TopicRows(held, options.topic, saved, feed);
+        var input = new Topic(held, rows, saved, writer, feed);
+        Tenure.Coverage last = coverageOf(from);
+        boolean isOwn = last.site().equals(writer.site()) && last.source().equals(writer.source());
+        if (!hasRead) writer.goOnFrom(last.until());
+        // This source holds the windows before the last one lets them go.
+        writer.ask(input);
+        if (!isOwn && !hasRead && !last.site().isEmpty()) writer.endRun(last.site(), last.source(), last.until());
+        hasRead = true;
+        while (!isStopping) {
+            rows.fetch(writer);
+            writer.send(input);
+            saved.putAll(rows.places);
+        }
+        writer.pause();
+        input.commit(writer.awaitedFrom() == 0 ? Checkpoint.STOPPED : Checkpoint.READING, null, writer.awaitedFrom());
+    }
+
+    private void commit(
+            Tenure held,
+            String state,
+            Map<Integer, Place> saved,
+            Parcel.@Nullable Label parcel,
+            Map<Integer, Place> ends,
+            Tenure.Coverage coverage)
+            throws IOException {
+        held.commit(state, saved, parcel, ends, coverage);
+        title = held.title();
+    }
+
+    /** The topic as a writer's input. */
+    private final class Topic implements ParcelWriter.Input {
+        private final Tenure held;
+        private final TopicRows rows;
+        private final Map<Integer, Place> saved;
+        private final ParcelWriter writer;
+        private final Feed feed;
+
+        Topic(Tenure held, TopicRows rows, Map<Integer, Place> saved, ParcelWriter writer, Feed feed) {
+            this.held = held;
+            this.rows = rows;
+            this.saved = saved;
+            this.writer = writer;
+            this.feed = feed;
+        }
+
+        @Override
+        public long readUntil() {
+            return rows.readUntil();
+        }
+
+        @Override
+        public void fill(Parcel parcel) {
+            feed.checkColumns();
+            rows.fill(parcel);
+        }
+
+        @Override
+        public void store(Parcel.Label label) throws IOException {
+            commit(Checkpoint.READING, label, label.from() < label.until() ? label.from() : writer.awaitedFrom());
+        }
+
+        void commit(String state, Parcel.@Nullable Label label, long awaitedFrom) throws IOException {
+            var ends = new TreeMap<>(rows.places);
+            ends.entrySet().removeAll(saved.entrySet());
+            TopicReader.this.commit(
+                    held, state, saved, label, ends, new Tenure.Coverage(writer.site(), writer.source(), awaitedFrom));
+        }
     }
 
     private void patiently(Step step) throws IOException, InterruptedException {
-        while (!isStopping)
+        while (!isStopping) {
+            long began = System.nanoTime();
             try {
                 step.take();
                 return;
             } catch (KafkaException | ExecutionException e) {
-                if (!mayPass(e)) throw leaving(refusal(e));
-                feed.log(refusal(e).getMessage() + "; still trying");
-                if (tenure != null) tenure.abandon();
-                tenure = null;
-                Thread.sleep(RETRY);
+                if (!hasCause(e, TopicReader::mayPass)) throw leaving(refusal(e));
+                log.accept(refusal(e).getMessage() + "; still trying");
+                abandon();
+                boolean isFenced = hasCause(e, FencedInstanceIdException.class::isInstance);
+                Thread.sleep(isFenced ? TAKING_OVER : RETRY.minusNanos(System.nanoTime() - began));
             } catch (MalformedException e) {
                 throw leaving(e);
             }
+        }
+    }
+
+    /** With its connections, which may hang long after a cut has healed. */
+    private void abandon() {
+        if (tenure != null) tenure.abandon();
+        if (admin != null) admin.close(Duration.ZERO);
+        tenure = null;
+        admin = null;
     }
 
     private MalformedException leaving(MalformedException cause) {
@@ -190,18 +240,26 @@ public final class TopicReader implements ParcelInput {
         return cause;
     }
 
+    /** A fence proves no successor, since a broker that has lost the end of its log goes back to an earlier member. */
     private static boolean mayPass(Throwable failure) {
         return failure instanceof RetriableException
                 || failure instanceof CommitFailedException
                 || failure instanceof RebalanceInProgressException
-                || (failure.getCause() instanceof Throwable cause && mayPass(cause));
+                || failure instanceof FencedInstanceIdException
+                // Kafka has no type for a name that doesn't resolve, as a stopped container's doesn't.
+                || (failure instanceof ConfigException
+                        && String.valueOf(failure.getMessage()).startsWith("No resolvable"));
+    }
+
+    private static boolean hasCause(Throwable failure, Predicate<Throwable> test) {
+        return test.test(failure) || (failure.getCause() instanceof Throwable cause && hasCause(cause, test));
     }
 
     private MalformedException refusal(Throwable failure) {
         return switch (failure) {
             case UnknownTopicOrPartitionException _ -> new MalformedException("Kafka has no topic " + options.topic);
             case FencedInstanceIdException _ ->
-                new MalformedException("another agent has taken over the group " + options.group);
+                new MalformedException("Kafka has given the group " + options.group + " to another member");
             case Throwable _ when failure.getCause() instanceof Throwable cause -> refusal(cause);
             default -> new MalformedException("Kafka: " + failure.getMessage());
         };

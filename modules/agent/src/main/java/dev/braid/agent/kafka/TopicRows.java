@@ -2,18 +2,21 @@ package dev.braid.agent.kafka;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.ParcelInput;
+import dev.braid.agent.kafka.ArrivalOrder.Step;
+import dev.braid.client.OwnTimes;
 import dev.braid.client.Parcel;
+import dev.braid.client.ParcelWriter;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -26,15 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a topic's committed records, from given places on, and the place that each leads to. */
 final class TopicRows {
-    private static final Duration POLL = Duration.ofMillis(500);
-    private static final Duration SILENCE = Duration.ofMillis(1500);
+    private static final Duration POLL = Duration.ofMillis(100);
 
-    /** @param values null for a step that has no row, as to the end of a record */
-    private record Step(
-            int partition,
-            Place to,
-            long recordMillis,
-            @Nullable List<@Nullable Object> values) {}
+    private static final long BUSY_TICK_MILLIS = 125, QUIET_TICK_MILLIS = 250;
+
+    /** About 50,000 records. */
+    private static final int ENOUGH_STEPS = 100_000;
+
+    /** After this long, what has been fetched is sent, and the brokers are asked again whether they are there. */
+    private static final Duration LONGEST_FETCH = Duration.ofMillis(500);
 
     /** Those of the first rows that no parcel has taken. */
     final Map<Integer, Place> places;
@@ -43,7 +46,10 @@ final class TopicRows {
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final String topic;
     private final ParcelInput.Feed feed;
-    private final Queue<Step> steps = new ArrayDeque<>();
+    private final ArrivalOrder order;
+
+    /** Whether the last fetch reached the topic's end. */
+    private boolean isCaughtUp;
 
     TopicRows(Tenure tenure, String topic, Map<Integer, Place> from, ParcelInput.Feed feed) {
         this.tenure = tenure;
@@ -51,52 +57,101 @@ final class TopicRows {
         this.feed = feed;
         consumer = tenure.consumer;
         places = new TreeMap<>(from);
+        order = new ArrivalOrder(places.keySet());
         consumer.pause(consumer.assignment());
         places.forEach((partition, place) -> consumer.seek(new TopicPartition(topic, partition), place.with("")));
         consumer.resume(partitions(places.keySet()));
     }
 
-    boolean isEmpty() {
-        return steps.isEmpty();
+    /** Every row that had reached the topic before this time is in a parcel. */
+    long readUntil() {
+        return order.readUntil();
     }
 
-    /** Call it only while this is empty. It throws if the brokers don't answer. */
-    void fetch() throws IOException, ExecutionException, InterruptedException {
-        try {
-            ConsumerRecords<byte[], byte[]> records = tenure.poll(POLL);
-            // A poll is empty alike for a quiet topic and for dead brokers.
-            if (records.isEmpty()) consumer.endOffsets(consumer.assignment(), SILENCE);
-            tenure.checkTopic();
-            for (ConsumerRecord<byte[], byte[]> record : records) parse(record);
-            // Past the markers of transactions, so that the group shows no lag.
-            records.nextOffsets()
-                    .forEach((partition, next) ->
-                            steps.add(new Step(partition.partition(), Place.of(next, 0), 0, null)));
-        } catch (OffsetOutOfRangeException e) {
-            tenure.checkTopic();
-            for (TopicPartition partition : e.partitions()) passLoss(partition, e);
+    /** Reads up to the topic's end, or enough for a parcel. It throws if the brokers don't answer. */
+    void fetch(ParcelWriter writer) throws IOException, ExecutionException, InterruptedException {
+        if (order.peek() != null) return;
+        if (isCaughtUp) fetchUntilDue(writer);
+        long askedMillis = System.currentTimeMillis();
+        Map<TopicPartition, Long> unreached = tenure.ends();
+        for (long began = System.nanoTime(); ; pollWanted(POLL)) {
+            for (TopicPartition partition : List.copyOf(unreached.keySet()))
+                if (consumer.position(partition, Tenure.SILENCE) >= unreached.getOrDefault(partition, 0L)) {
+                    unreached.remove(partition);
+                    order.fetchedUntil(partition.partition(), askedMillis);
+                }
+            boolean isEnough = order.merge() >= ENOUGH_STEPS;
+            if (isEnough || unreached.isEmpty() || System.nanoTime() - began > LONGEST_FETCH.toNanos()) break;
+        }
+        isCaughtUp = unreached.isEmpty();
+        tenure.checkTopic();
+    }
+
+    private void fetchUntilDue(ParcelWriter writer) throws IOException, ExecutionException, InterruptedException {
+        long began = System.nanoTime();
+        Duration busy = writer.untilDue(BUSY_TICK_MILLIS), quiet = writer.untilDue(QUIET_TICK_MILLIS);
+        for (int fetched = 0; fetched < ENOUGH_STEPS / 2; ) {
+            Duration left = (fetched == 0 ? quiet : busy).minusNanos(System.nanoTime() - began);
+            if (!left.isPositive()) return;
+            // Kafka would round it down, and spin.
+            fetched += poll(left.plusMillis(1), order::add);
         }
     }
 
-    /** Reads just what a parcel had, as far as Kafka still has it. */
-    void fetchUpTo(Map<Integer, Place> ends) throws IOException, ExecutionException, InterruptedException {
-        var wanted = new ArrayDeque<Step>();
-        Map<TopicPartition, Long> kept = consumer.endOffsets(partitions(ends.keySet()));
+    /** A partition that is ahead of the others keeps its records in Kafka. */
+    private void pollWanted(Duration patience) throws IOException, ExecutionException, InterruptedException {
+        List<TopicPartition> ahead = partitions(places.keySet()).stream()
+                .filter(partition -> order.heldBack(partition.partition()) >= tenure.recordsPerPoll)
+                .toList();
+        consumer.pause(ahead);
+        poll(patience, order::add);
+        consumer.resume(ahead);
+    }
+
+    /** Returns the number of records. */
+    private int poll(Duration patience, Consumer<Step> steps)
+            throws IOException, ExecutionException, InterruptedException {
+        try {
+            ConsumerRecords<byte[], byte[]> records = tenure.poll(patience);
+            long now = System.currentTimeMillis();
+            for (ConsumerRecord<byte[], byte[]> record : records) parse(record, now, steps);
+            // Past the markers of transactions, so that the group shows no lag.
+            records.nextOffsets()
+                    .forEach((partition, next) -> steps.accept(Step.past(partition.partition(), Place.of(next, 0))));
+            return records.count();
+        } catch (OffsetOutOfRangeException e) {
+            tenure.checkTopic();
+            for (TopicPartition partition : e.partitions())
+                steps.accept(Step.past(partition.partition(), passLoss(partition, e)));
+            return 0;
+        }
+    }
+
+    /** Reads just what a parcel had, as far as Kafka still has it, and returns what packs that again. */
+    ParcelWriter.Packer fetchUpTo(Map<Integer, Place> ends)
+            throws IOException, ExecutionException, InterruptedException {
+        var wanted = new ArrayList<Step>();
+        var reached = new TreeMap<>(places);
+        Map<TopicPartition, Long> kept = tenure.ends();
+        kept.keySet().retainAll(partitions(ends.keySet()));
         while (!kept.isEmpty()) {
-            fetch();
-            while (steps.poll() instanceof Step step) {
+            int records = poll(POLL, step -> {
                 if (isWithin(step.to(), Objects.requireNonNull(ends.get(step.partition())))) wanted.add(step);
-                places.put(step.partition(), step.to());
-            }
+                reached.put(step.partition(), step.to());
+            });
+            // A poll is empty alike for a slow broker and for a dead one.
+            if (records == 0) tenure.ends();
             for (TopicPartition partition : List.copyOf(kept.keySet())) {
-                Place reached = Objects.requireNonNull(places.get(partition.partition()));
-                if (reached.isBefore(Objects.requireNonNull(ends.get(partition.partition())))
-                        && reached.offset() < kept.getOrDefault(partition, 0L)) continue;
+                Place place = Objects.requireNonNull(reached.get(partition.partition()));
+                if (place.isBefore(Objects.requireNonNull(ends.get(partition.partition())))
+                        && place.offset() < kept.getOrDefault(partition, 0L)) continue;
                 kept.remove(partition);
                 consumer.pause(List.of(partition));
             }
         }
-        steps.addAll(wanted);
+        tenure.checkTopic();
+        feed.checkColumns();
+        return parcel -> wanted.forEach(step -> pack(step, parcel));
     }
 
     /** A record of a later leader has taken the offset of one that Kafka lost. */
@@ -105,21 +160,31 @@ final class TopicRows {
     }
 
     void fill(Parcel parcel) {
-        while (!parcel.isFull() && steps.poll() instanceof Step step) {
+        for (; order.peek() instanceof Step step && parcel.takes(step.arrivedMillis()); order.remove()) {
             places.put(step.partition(), step.to());
-            if (step.values() == null) continue;
-            long known = step.recordMillis() < 0
-                    ? parcel.packedMillis()
-                    : Math.min(step.recordMillis(), parcel.packedMillis());
-            try {
-                feed.add(step.values(), known, parcel);
-            } catch (MalformedException e) {
-                skip(step.partition(), step.to().offset(), e);
-            }
+            pack(step, parcel);
         }
     }
 
-    private void parse(ConsumerRecord<byte[], byte[]> record) throws IOException {
+    private void pack(Step step, Parcel parcel) {
+        if (!(step.values() instanceof List<@Nullable Object> values)) return;
+        long known =
+                step.recordMillis() < 0 ? parcel.packedMillis() : Math.min(step.recordMillis(), parcel.packedMillis());
+        try {
+            feed.add(values, feed.timeOf(values, known), step.arrivedMillis(), parcel);
+        } catch (MalformedException e) {
+            skip(step.partition(), step.to().offset(), e);
+        }
+    }
+
+    /** By its producer's clock, but not before the row's own time. A time that is far ahead tells nothing, and must hold no record back. */
+    private long arrivalOf(long recordMillis, List<@Nullable Object> values, long fetchedMillis) {
+        long claimed = Math.max(recordMillis, feed.timeOf(values, 0));
+        return claimed > fetchedMillis + OwnTimes.TOLERANCE_MILLIS ? 0 : Math.min(claimed, fetchedMillis);
+    }
+
+    private void parse(ConsumerRecord<byte[], byte[]> record, long fetchedMillis, Consumer<Step> steps)
+            throws IOException {
         Place before = Objects.requireNonNull(places.get(record.partition()));
         int taken = before.offset() == record.offset() ? before.rows() : 0;
         Integer epoch = record.leaderEpoch().orElse(null);
@@ -130,12 +195,19 @@ final class TopicRows {
                 @Override
                 public void row(List<@Nullable Object> values) {
                     var to = new Place(record.offset(), ++rows, epoch);
-                    if (rows > taken) steps.add(new Step(record.partition(), to, record.timestamp(), values));
+                    long arrived = arrivalOf(record.timestamp(), values, fetchedMillis);
+                    if (rows > taken)
+                        steps.accept(new Step(record.partition(), to, record.timestamp(), arrived, values));
                 }
 
                 @Override
                 public boolean isLive() {
                     return true;
+                }
+
+                @Override
+                public boolean hasTime() {
+                    return record.timestamp() >= 0;
                 }
 
                 @Override
@@ -153,7 +225,7 @@ final class TopicRows {
                     skip(record.partition(), record.offset(), cause);
                 }
             });
-        steps.add(new Step(record.partition(), new Place(record.offset() + 1, 0, epoch), 0, null));
+        steps.accept(Step.past(record.partition(), new Place(record.offset() + 1, 0, epoch)));
     }
 
     private void skip(int partition, long offset, MalformedException cause) {
@@ -161,7 +233,7 @@ final class TopicRows {
                 "Kafka: " + topic + "-" + partition + ", offset " + offset + ": " + cause.getMessage()));
     }
 
-    private void passLoss(TopicPartition partition, OffsetOutOfRangeException loss) {
+    private Place passLoss(TopicPartition partition, OffsetOutOfRangeException loss) {
         long wanted = loss.offsetOutOfRangePartitions().getOrDefault(partition, 0L);
         long oldest = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
         Place next;
@@ -177,7 +249,7 @@ final class TopicRows {
             throw new MalformedException(partition + " ends before offset " + wanted
                     + ", so Kafka has lost records. Say where to go on with kafka-consumer-groups --reset-offsets");
         consumer.seek(partition, next.with(""));
-        steps.add(new Step(partition.partition(), next, 0, null));
+        return next;
     }
 
     private List<TopicPartition> partitions(Collection<Integer> numbers) {

@@ -1,12 +1,11 @@
 package dev.braid.agent.push;
 
 import dev.braid.agent.formats.ParcelInput;
-import dev.braid.client.BatchSender;
 import dev.braid.client.Parcel;
-import dev.braid.client.RefusedException;
-import dev.braid.client.StreamWriter;
+import dev.braid.client.ParcelWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,114 +21,95 @@ import org.jspecify.annotations.Nullable;
  * when it is saved. So the next run can finish it, and knows a request that comes again. See journal/pushed-requests.md.
  */
 public final class Inbox implements ParcelInput {
-    /** For each of a parcel's carriers, which the site must remember. */
-    private static final long PACE_MILLIS = 100;
-
     private static final int ENOUGH_ROWS = 20_000;
-    private static final long POLL_MILLIS = 250;
+    private static final long TICK_MILLIS = 250;
     private static final long STOPPING_SECONDS = 30;
 
     private final Receiver receiver;
     private final RequestLog log;
-    private final BatchSender sender;
-    private final StreamWriter.Listener listener;
-    private final Feed feed;
     private final BlockingQueue<Request> arrivals = new LinkedBlockingQueue<>();
     private final Queue<Request> parsed = new ArrayDeque<>();
     private final CountDownLatch ended = new CountDownLatch(1);
-    private final RequestLog.@Nullable Open leftover;
-    private final boolean recentAreSaved;
     private volatile boolean isStopping;
 
-    /** Learns the fate of the last run's parcel, which must come before the source's writer covers any time. */
-    public Inbox(Receiver receiver, Path spool, BatchSender sender, StreamWriter.Listener listener, Feed feed)
-            throws IOException, InterruptedException {
+    public Inbox(Receiver receiver, Path spool) throws IOException {
         this.receiver = receiver;
-        this.sender = sender;
-        this.listener = listener;
-        this.feed = feed;
         log = new RequestLog(spool);
-        leftover = log.open();
-        recentAreSaved = leftover != null && Parcel.settle(leftover.label(), sender, listener::delayed);
     }
 
     @Override
-    public void follow(StreamWriter writer) throws IOException, InterruptedException {
+    public void follow(ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
         try (receiver;
                 log) {
-            if (leftover != null) finish(leftover, writer);
+            if (log.open() instanceof RequestLog.Open leftover) finish(leftover, writer, feed);
+            writer.sendLeftovers();
             receiver.start(feed, arrivals::add);
-            while (!isStopping) {
-                if (parsed.isEmpty()) parseArrivals();
-                else sendParcel(writer);
-            }
+            while (!isStopping) sendParcel(writer);
         } finally {
             ended.countDown();
         }
     }
 
     @Override
-    public void stop() throws InterruptedException {
+    public boolean stop() throws InterruptedException {
         isStopping = true;
-        if (!ended.await(STOPPING_SECONDS, TimeUnit.SECONDS)) feed.log("the next run finishes the last requests");
+        return ended.await(STOPPING_SECONDS, TimeUnit.SECONDS);
     }
 
-    private void finish(RequestLog.Open open, StreamWriter writer) throws IOException, InterruptedException {
-        writer.follow(open.label().until());
-        writer.repack(open.label(), recentAreSaved, parcel -> {
-                    for (RequestLog.Part part : open.parts())
-                        new Request(part.message(), feed).parse().fill(parcel, part.from(), part.to());
-                })
-                .sendLate(listener);
+    private void finish(RequestLog.Open open, ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
+        writer.finish(open.label(), parcel -> {
+            for (RequestLog.Part part : open.parts())
+                new Request(part.message(), feed).parse().fill(parcel, part.from(), part.to());
+        });
         log.finish(open);
     }
 
-    /** Before a parcel is begun, since the source covers no time while one is packed. */
-    private void parseArrivals() throws IOException, InterruptedException {
+    private void sendParcel(ParcelWriter writer) throws IOException, InterruptedException {
+        if (parsed.isEmpty()) parseArrivals(writer.untilDue(TICK_MILLIS));
+        var load = new Load();
+        writer.send(load);
+        if (load.stored != null) log.finish(load.stored);
+        load.packed.forEach(Request::answer);
+    }
+
+    /** Waits only for the first. */
+    private void parseArrivals(Duration patience) throws IOException, InterruptedException {
         int rows = 0;
-        Request request = arrivals.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        Request request = arrivals.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
         for (; request != null; request = rows < ENOUGH_ROWS ? arrivals.poll() : null) {
             parsed.add(request.parse());
             rows += request.rowCount();
         }
     }
 
-    private void sendParcel(StreamWriter writer) throws IOException, InterruptedException {
-        var parts = new ArrayList<RequestLog.Part>();
-        var packed = new ArrayList<Request>();
-        Parcel parcel = writer.pack(empty -> fill(empty, parts, packed));
-        if (!parts.isEmpty()) send(parcel, new RequestLog.Open(parcel.label(), parts));
-        packed.forEach(Request::answer);
-        long lead = parcel.label().until() - System.currentTimeMillis();
-        Thread.sleep(Math.clamp(Math.max(lead, PACE_MILLIS * parcel.carriers()), 0, 1000));
-    }
+    /** The requests of one parcel. */
+    private final class Load implements ParcelWriter.Input {
+        final List<Request> packed = new ArrayList<>();
+        private final List<RequestLog.Part> parts = new ArrayList<>();
+        RequestLog.@Nullable Open stored;
 
-    /** The receiver passes no request on while an equal one awaits its answer. */
-    private void fill(Parcel parcel, List<RequestLog.Part> parts, List<Request> packed) {
-        while (parsed.peek() instanceof Request request && !parcel.isFull()) {
-            RequestLog.Part part = request.fill(parcel, log.savedRows(request.digest), Integer.MAX_VALUE);
-            if (part.from() < part.to()) parts.add(part);
-            if (!request.isPacked()) return;
-            packed.add(parsed.remove());
+        @Override
+        public long readUntil() {
+            long now = System.currentTimeMillis();
+            return (parsed.isEmpty() ? arrivals : parsed).peek() instanceof Request next ? next.arrivedMillis : now;
         }
-    }
 
-    private void send(Parcel parcel, RequestLog.Open open) throws IOException, InterruptedException {
-        try {
-            log.begin(open);
-        } catch (IOException e) {
-            // The site is waiting for that span.
-            Parcel.settle(open.label(), sender, listener::delayed);
-            throw e;
+        /** The receiver passes no request on while an equal one awaits its answer. */
+        @Override
+        public void fill(Parcel parcel) {
+            while (parsed.peek() instanceof Request request && parcel.takes(request.arrivedMillis)) {
+                RequestLog.Part part = request.fill(parcel, log.savedRows(request.digest), Integer.MAX_VALUE);
+                if (part.from() < part.to()) parts.add(part);
+                if (!request.isPacked()) return;
+                packed.add(parsed.remove());
+            }
         }
-        try {
-            parcel.sendRecent(listener);
-        } catch (RefusedException refusal) {
-            if (refusal.blamesContent())
-                log.begin(new RequestLog.Open(open.label().unsent(), open.parts()));
-            throw refusal;
+
+        @Override
+        public void store(Parcel.Label label) throws IOException {
+            if (parts.isEmpty()) return;
+            stored = new RequestLog.Open(label, parts);
+            log.begin(stored);
         }
-        parcel.sendLate(listener);
-        log.finish(open);
     }
 }

@@ -25,6 +25,7 @@ final class Request {
 
     final Digest digest;
     final byte[] message;
+    final long arrivedMillis = System.currentTimeMillis();
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
     private final ParcelInput.Feed feed;
@@ -46,9 +47,9 @@ final class Request {
     RequestLog.Part fill(Parcel parcel, int from, int to) {
         next = Math.max(next, from);
         int first = next;
-        for (; next < Math.min(to, rows.size()) && !parcel.isFull(); next++)
+        for (; next < Math.min(to, rows.size()) && parcel.takes(arrivedMillis); next++)
             try {
-                feed.add(rows.get(next), parcel.packedMillis(), parcel);
+                feed.add(rows.get(next), feed.timeOf(rows.get(next), parcel.packedMillis()), arrivedMillis, parcel);
             } catch (MalformedException e) {
                 skip(e);
             }

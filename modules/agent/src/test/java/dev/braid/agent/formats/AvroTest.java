@@ -59,6 +59,11 @@ class AvroTest {
         }
 
         @Override
+        public boolean hasTime() {
+            return true;
+        }
+
+        @Override
         public byte[] header(String name) {
             return headers.get(name);
         }
@@ -77,6 +82,19 @@ class AvroTest {
                 Map.of("schema", PING, "references", List.of(Map.of("subject", "a b", "version", 2))),
                 "/r/schemas/guids/89791762-2336-4186-9674-299b90a802e2",
                 Map.of("schema", RESULT),
+                "/r/schemas/ids/9",
+                Map.of("schema", """
+                        {"type": "record", "name": "Pair", "fields": [{"name": "kind", "type": "Kind"}, {"name": "probe", "type": "Probe"}]}""", "references", List.of(reference("Kind", 2), reference("Probe", 1))),
+                "/r/subjects/Kind/versions/1",
+                Map.of("schema", "{\"type\": \"enum\", \"name\": \"Kind\", \"symbols\": [\"icmp\"]}"),
+                "/r/subjects/Kind/versions/2",
+                Map.of("schema", "{\"type\": \"enum\", \"name\": \"Kind\", \"symbols\": [\"icmp\", \"udp\"]}"),
+                "/r/subjects/Probe/versions/1",
+                Map.of("schema", """
+                        {"type": "record", "name": "Probe", "fields": [{"name": "kind", "type": "Kind"}]}""", "references", List.of(reference("Kind", 1))),
+                "/r/schemas/ids/10",
+                Map.of("schema", """
+                        {"type": "record", "name": "Number", "fields": [{"name": "v", "type": ["double", "float", {"type": "long", "logicalType": "time-micros"}]}]}"""),
                 "/r/subjects/a b/versions/2",
                 Map.of("schema", RESULT));
         registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
@@ -93,6 +111,14 @@ class AvroTest {
         schemas = new SchemaRegistry(
                 URI.create("http://127.0.0.1:" + registry.getAddress().getPort() + "/r"), "u:p");
         avro = new Avro(schemas, objects);
+    }
+
+    private static Map<String, ?> reference(String name, int version) {
+        return Map.of("name", name, "subject", name, "version", version);
+    }
+
+    private static JsonLines rowsOf(String columns) {
+        return new JsonLines(Schema.parse(columns), new TextValues(null, ZoneOffset.UTC, true));
     }
 
     @AfterEach
@@ -117,6 +143,46 @@ class AvroTest {
         new Avro(schemas, new JsonLines(Schema.parse("rtt DECIMAL(18, 2)"), new TextValues(null, ZoneOffset.UTC, true)))
                 .read(new byte[] {2, 9, 0}, sink);
         assertThat(got).containsExactly("[1500, udp, 0.1, -7, 2.57, é]", "[0.09]");
+    }
+
+    @Test
+    void referencesMayReachTwoVersionsOfOneType() throws IOException {
+        new Avro(schemas, rowsOf("kind VARCHAR")).read(new byte[] {0, 0, 0, 0, 9, 2, 2}, sink);
+        assertThat(got).containsExactly("[udp]");
+    }
+
+    @Test
+    void aNumberThatIsNotFiniteCostsOnlyItsRecord() throws IOException {
+        for (String type : List.of("TIMESTAMP", "BOOLEAN", "INET", "CIDR"))
+            for (String number : List.of("00000000000000f07f", "020000c07f")) {
+                new Avro(schemas, rowsOf("v " + type)).read(HexFormat.of().parseHex("000000000a" + number), sink);
+                assertThat(got).hasSize(1);
+                got.clear();
+            }
+    }
+
+    @Test
+    void aWholeFloatKeepsItsDigitsAndATimeOfDayIsNoTimestamp() throws IOException {
+        new Avro(schemas, rowsOf("v BIGINT")).read(HexFormat.of().parseHex("000000000a020000004f"), sink);
+        assertThat(Double.parseDouble(got.removeLast().replaceAll("[\\[\\]]", "")))
+                .isEqualTo(0x1p31);
+        byte[] timeOfDay = HexFormat.of().parseHex("000000000a048080808010");
+        new Avro(schemas, rowsOf("v BIGINT")).read(timeOfDay, sink);
+        new Avro(schemas, rowsOf("v TIMESTAMP")).read(timeOfDay, sink);
+        assertThat(got).containsExactly("[2147483648]", "v is a time of day, with no date");
+    }
+
+    @Test
+    void aFurtherFieldIsNoMisspeltTimeWhereTheRecordHasOne() throws IOException {
+        for (String field :
+                List.of("\"id\": \"a3e9\"", "\"tags\": {}", "\"user\": 1799145600", "\"Timestamp\": 1799145600"))
+            rowsOf("ts TIMESTAMP, v BIGINT").read(("{\"v\": 1, " + field + "}").getBytes(StandardCharsets.UTF_8), sink);
+        assertThat(got)
+                .containsExactly(
+                        "[null, 1]",
+                        "[null, 1]",
+                        "[null, 1]",
+                        "line 1: there is no column Timestamp, and ts is missing");
     }
 
     @Test

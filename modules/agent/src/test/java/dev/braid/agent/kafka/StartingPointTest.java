@@ -39,7 +39,7 @@ class StartingPointTest {
     }
 
     private static Checkpoint checkpoint(String cluster, String topicId, String reader, long offset) {
-        var note = new Checkpoint.Note(offset, cluster, "ams", "a", 0, null);
+        var note = new Checkpoint.Note(offset, 1, cluster, "ams", "a", 0, null);
         return new Checkpoint(topicId, reader, "READING", note, Map.of(0, new Place(offset, 0, null)), Map.of());
     }
 
@@ -99,6 +99,30 @@ class StartingPointTest {
         assertThat(offsetAfter(committed(checkpoint("here", "id", "heir", 7)))).isEqualTo(7);
         assertThat(offsetAfter(new OffsetAndMetadata(3))).isEqualTo(3);
         assertThat(start(Map.of()).checkpoint().partitions()).containsEntry(0, new Place(9, 0, null));
+    }
+
+    private static Checkpoint inEpoch(long epoch, String reader, long offset) {
+        var note = new Checkpoint.Note(offset, epoch, "here", "ams", "a", 0, null);
+        return new Checkpoint("id", reader, "READING", note, Map.of(0, new Place(offset, 0, null)), Map.of());
+    }
+
+    @Test
+    void onlyALaterRunReplacesAnAgent() throws IOException {
+        for (Checkpoint own : List.of(inEpoch(5, "r", 1), inEpoch(4, "r", 1), inEpoch(4, "earlier", 1)))
+            assertThat(Checkpoint.of(Map.of(0, committed(own))).replaces(5, "r"))
+                    .isFalse();
+        assertThat(Checkpoint.of(Map.of(0, new OffsetAndMetadata(3))).replaces(5, "r"))
+                .isFalse();
+        for (Checkpoint later : List.of(inEpoch(6, "r", 1), inEpoch(6, "heir", 1), inEpoch(5, "heir", 1)))
+            assertThat(Checkpoint.of(Map.of(0, committed(later))).replaces(5, "r"))
+                    .isTrue();
+    }
+
+    @Test
+    void aSpoolMakesUpForALostTakeOver() throws IOException {
+        new SpooledCheckpoint("t", "g", inEpoch(5, "r", 9)).write(spool);
+        assertThat(offsetAfter(committed(inEpoch(4, "earlier", 7)))).isEqualTo(9);
+        assertThat(offsetAfter(committed(inEpoch(6, "heir", 7)))).isEqualTo(7);
     }
 
     @ParameterizedTest

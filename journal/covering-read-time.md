@@ -1,0 +1,59 @@
+# Covering only time that has been read
+
+**The problem.** An empty batch says that a source had no rows. A `StreamWriter` sent one every 250 ms, by a timer that knew nothing of its input. Whenever the reader stood still, the timer spoke for it:
+
+| The reader waited for | Seen |
+| --- | --- |
+| A parcel's receipt, through a cut of 20 s | 19 held windows came empty, with no source missing |
+| Room for late rows, through a cut of 45 s | 23 such windows, and 475 of 1,712 fresh rows in none |
+| A receipt, after another agent had taken its group over | Its empty batches overlapped the successor's. One 409 was taken for success and lost ten rows, and another ended the successor. |
+
+## The rule
+
+A source covers a moment only once all that had reached its input by then is in a batch. A row's age is judged against the covered point, and its stamp is when it reached the input.
+So a window that waited gets the rows that it would have had, and one that didn't wait counts the source as missing.
+
+**Parcels.** `ParcelWriter` has no timer. Its input says how far it has read, and each parcel covers that much, with rows or without. For Kafka, the agent notes the clock, asks for each partition's end, and has read up to that time once it has reached them all.
+A backlog comes a partition at a time, so `ArrivalOrder` merges the partitions by their records' timestamps, and pauses those that are ahead.
+
+**Pipes.** The timer stays, since rows go to a spool and never wait for the site. `WatchedPipe` knows when the pipe was last empty, and `ReadTime` stops the timer once that is over a second ago. The rows then keep their own times, and take the covered point with them.
+
+## One owner
+
+Every span is committed to the group before it is sent, empty ones too. So Kafka's fence also fences the batches. The one batch that needs no commit is the millisecond that ends a run, since an agent that has lost its brokers must still send that.
+A parcel's span has at least two milliseconds, so a 409 whose `covered_until` reaches the parcel's end can only be the parcel's own batch.
+
+Who has been replaced goes by an epoch in the note, which a run's first commit raises. Being fenced proves nothing: a broker that loses the end of its log goes back to an earlier member, and an expired membership comes back under a new id.
+The epoch is at least the clock's time, because setting the offsets by hand drops the notes.
+
+## Options
+
+They were compared on paper, and only the chosen ones were built.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the timer, and stop it while a parcel waits | It mends one wait. The registry, a commit, a freeze and a backlog are four more, and a replaced agent would still cover time. |
+| Let the timer run up to 2 s ahead of the reading, as for a feed | A short pause of a broker would then mark no window. But the first two held windows would be empty, which is the bug. |
+| Tell the site not to wait whenever the reader waits | The held windows then come empty and unmarked just the same. It is right only when the input itself is lost. |
+| Put the epoch in the source's name | No 409 could be mistaken. But every restart would be a new source, perhaps at another trio, and the rows would have to travel as relayed ones. |
+| Have a 409 name the batch that it met | It changes the protocol and the verdicts of ingest, and still leaves a successor to be refused by its predecessor's batches. |
+| Send a backlog in the source's own batches, even where the windows have closed | It needs no carriers. But after a pause of 2 s, rows that 0.7 counted would be late. The agent now asks with an empty batch where the site waits, and goes on from there. |
+| Begin a run at once, whatever the backlog | Honest, but `--from-beginning` would hold a small site's results for up to five minutes. A run begins when the input is read up to the last 5 s. |
+| Know that a pipe is read when its rows' times stop gaining on the clock | It would serve programs too. But times in whole seconds, or one pause of the collector, pass for the end of the backlog. |
+
+## Traps
+
+- The question about a parcel's fate was an empty batch over its whole span. That closes a window which the parcel's rows are about to be carried to. It now takes one millisecond. A label of 0.7 is still asked about in the old way, since 0.7 may have asked already.
+- A failed commit was followed by an empty batch over its span. From a replaced agent, that is one more rival. The span is now just used again.
+- An agent that loses its whole network sees the brokers fail first. If it then kept offering its last batch, that would arrive at the heal and free the held windows. So the site must answer, and the brokers fail after that.
+- Just after a freeze, a pipe's reader seems to be waiting though the pipe is full. A wait counts only once it has been seen twice.
+- A recording that is piped in never leaves the pipe empty. A reader that finds only late rows, from its start or for 2 s, covers the present as before.
+- Kafka answers a connection's requests in order, so a question to the consumer waits behind a fetch of a quiet partition. The ends come from the admin client, and a fetch waits 50 ms at most.
+
+## Costs
+
+- A Kafka agent commits four times a second while its topic is quiet, where it was two, and eight while it is busy, where it was ten. Each parcel also asks for the partitions' ends.
+- A pause of the brokers now holds windows for the agent's lease, and then marks them. Before, they came on time and empty.
+- One partition with no leader stops the reading of all.
+- A row that waits behind a record whose timestamp is over 5 s too late, but not in the future, can be late in a window that waited.
+- The note and the label each gain a number, so 0.7 can't read a group that this release has committed to, until its offsets are set again.
