@@ -38,6 +38,7 @@ paths:
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip]}}
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
+        - {name: Braid-Span-Ms, in: header, description: "The source's next batch ends, and is sent, within so many milliseconds of this one's end.", schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: Braid-Mark, in: header, description: "The last mark that a receipt gave, or one for each trio, with commas.", schema: {type: string}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:

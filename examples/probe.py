@@ -93,7 +93,7 @@ class Probe:
         self.given = self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
         if len(urls) == 1:  # It may be a proxy, which takes a second request to another node.
             self.given.append(Node(urls[0]))
-        self.headers = {"Authorization": f"Bearer {token}"}
+        self.headers = {"Authorization": f"Bearer {token}", "Braid-Span-Ms": str(BATCH_MS)}
         if len(urls) > 1:
             self.headers["Braid-Failover-Ms"] = "0"  # its heads-ups ask for time when it needs some
         self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0

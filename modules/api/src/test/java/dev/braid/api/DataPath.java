@@ -11,6 +11,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
@@ -248,7 +249,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 

@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class BatchSender {
     public static final int DEFAULT_FAILOVER_MILLIS = 500;
 
+    /** What a {@link StreamWriter}'s batches declare, so it must cut them that often. */
+    static final int WRITER_SPAN_MILLIS = 250;
+
     static final int MOST_RELAYED_IN_FLIGHT = 32;
     private static final int MOST_REMEMBERED_SOURCES = 100_000;
 
     /** Each lane has a schedule of its own, so that a site which turns a backlog away doesn't slow the live batches. */
-    private record QueueKey(String source, Backlog.Lane lane) {}
+    private record QueueKey(String source, IngestEndpoint endpoint) {}
 
     final Nodes nodes;
     final String stream;
@@ -30,6 +33,9 @@ public final class BatchSender {
 
     /** Nor do the lanes share a connection, on which the live batches would queue behind the backlog. */
     private final Map<Backlog.Lane, IngestEndpoint> endpoints = new EnumMap<>(Backlog.Lane.class);
+
+    /** For a program's own batches, whose span is not known. */
+    private final IngestEndpoint unpaced;
 
     private final Map<QueueKey, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
@@ -51,9 +57,13 @@ public final class BatchSender {
         this.schema = schema;
         siteName = new SiteName(nodes, stream, site);
         for (Backlog.Lane lane : Backlog.Lane.values())
-            endpoints.put(lane, new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, false));
+            endpoints.put(
+                    lane,
+                    new IngestEndpoint(
+                            nodes, siteName, marks, stream, schema, failoverMillis, WRITER_SPAN_MILLIS, false));
+        unpaced = new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, 0, false);
         relayed = new SourceQueue(
-                new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, true),
+                new IngestEndpoint(nodes, siteName, marks, stream, schema, failoverMillis, 0, true),
                 MOST_RELAYED_IN_FLIGHT,
                 false);
     }
@@ -66,11 +76,12 @@ public final class BatchSender {
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        return Objects.requireNonNull(sendWhile(() -> true, Backlog.Lane.LIVE, batch, trouble))
+        siteName.await(trouble);
+        return Objects.requireNonNull(queueOf(batch.source(), unpaced, true).send(batch, () -> true, trouble))
                 .receipt();
     }
 
-    /** The same, but it gives up with null once the batch may no longer leave. */
+    /** The same for a writer's batch. It gives up with null once the batch may no longer leave. */
     @Nullable
     Answer sendWhile(BooleanSupplier mayLeave, Backlog.Lane lane, Batch batch, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {
@@ -104,13 +115,13 @@ public final class BatchSender {
         return Objects.requireNonNull(relayed.send(batch, () -> true, trouble)).receipt();
     }
 
-    private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {
+    private SourceQueue queueOf(String source, Backlog.Lane lane) {
+        return queueOf(source, Objects.requireNonNull(endpoints.get(lane)), lane == Backlog.Lane.LIVE);
+    }
+
+    private synchronized SourceQueue queueOf(String source, IngestEndpoint endpoint, boolean isLive) {
         SourceQueue queue = bySource.computeIfAbsent(
-                new QueueKey(source, lane),
-                _ -> new SourceQueue(
-                        Objects.requireNonNull(endpoints.get(lane)),
-                        SendSchedule.MOST_IN_FLIGHT,
-                        lane == Backlog.Lane.LIVE));
+                new QueueKey(source, endpoint), _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT, isLive));
         if (bySource.size() > MOST_REMEMBERED_SOURCES)
             bySource.remove(bySource.keySet().iterator().next());
         return queue;

@@ -13,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,9 +58,11 @@ final class IngestEndpoint {
     private final String headsUpPath;
     private final String columns;
     private final Marks marks;
+    private final int spanMillis;
 
     private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 
+    /** @param spanMillis what its sources declare, or 0 */
     IngestEndpoint(
             Nodes nodes,
             SiteName site,
@@ -67,7 +70,9 @@ final class IngestEndpoint {
             String stream,
             Schema schema,
             int failoverMillis,
+            int spanMillis,
             boolean oneOffs) {
+        this.spanMillis = spanMillis;
         this.marks = marks;
         this.nodes = nodes;
         this.site = site;
@@ -173,7 +178,10 @@ final class IngestEndpoint {
 
     private Map<String, String> headers() {
         String echo = marks.header();
-        return echo.isEmpty() ? Map.of("Braid-Columns", columns) : Map.of("Braid-Columns", columns, "Braid-Mark", echo);
+        var headers = new HashMap<>(Map.of("Braid-Columns", columns));
+        if (!echo.isEmpty()) headers.put("Braid-Mark", echo);
+        if (spanMillis > 0) headers.put("Braid-Span-Ms", String.valueOf(spanMillis));
+        return headers;
     }
 
     private Outcome request(SendSchedule.Offer<URI, ?> offer, byte[] body, List<URI> others, BooleanSupplier mayLeave) {

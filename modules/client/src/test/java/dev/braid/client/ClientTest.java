@@ -355,7 +355,9 @@ class ClientTest {
         };
         String receipt = "{\"saved\": 0, \"ingest\": [\"" + node(member) + "\", \"" + node(member) + "\"]}";
         HttpHandler forwarder = exchange -> {
-            declared.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms"));
+            // After enough receipts the sender also tries to open a WebSocket.
+            if (exchange.getRequestMethod().equals("POST"))
+                declared.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms"));
             reply(exchange, 200, receipt);
         };
         var sender = new BatchSender(Nodes.of("t", node(forwarder), node(forwarder)), "ams", "m", SCHEMA);

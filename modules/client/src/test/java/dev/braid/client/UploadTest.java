@@ -81,7 +81,8 @@ class UploadTest {
         var frozen = URI.create(node(_ -> {}));
         var sound = URI.create(node(UploadTest::save));
         var nodes = new Nodes(List.of(frozen, sound), "t");
-        var endpoint = new IngestEndpoint(nodes, new SiteName(nodes, "s", "ams"), new Marks(), "s", SCHEMA, 500, false);
+        var endpoint =
+                new IngestEndpoint(nodes, new SiteName(nodes, "s", "ams"), new Marks(), "s", SCHEMA, 500, 0, false);
         var offer = new SendSchedule.Offer<>(frozen, 0, 0, 500, 600_000, 0);
         var outcome = new FutureTask<>(
                 () -> endpoint.post(offer, Batch.of("p", 0, 1, false, new Rows(SCHEMA)), List.of(sound), () -> true));

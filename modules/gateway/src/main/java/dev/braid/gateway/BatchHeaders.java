@@ -2,6 +2,7 @@ package dev.braid.gateway;
 
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Request;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.Ingest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * What a batch's request says apart from its body.
  *
  * @param source given only if the body is bare rows
- * @param failoverMillis 0 if it declares none
  * @param listsNodes whether the sender counts on the node to tell its site from its addresses, as up to 0.6
  */
 record BatchHeaders(
@@ -21,7 +21,7 @@ record BatchHeaders(
         boolean binary,
         boolean gzip,
         @Nullable String columns,
-        int failoverMillis,
+        Declaration declaration,
         @Nullable String marks,
         @Nullable String idempotencyKey,
         boolean listsNodes) {
@@ -42,7 +42,9 @@ record BatchHeaders(
                 isBinary(request),
                 gzip,
                 request.header("braid-columns"),
-                failoverMillis(request.header("braid-failover-ms")),
+                new Declaration(
+                        failoverMillis(request.header("braid-failover-ms")),
+                        spanMillis(request.header("braid-span-ms"))),
                 request.header("braid-mark"),
                 request.header("idempotency-key"),
                 request.header("braid-nodes") != null);
@@ -56,13 +58,23 @@ record BatchHeaders(
 
     private static int failoverMillis(@Nullable String header) {
         if (header == null) return 0;
+        return Math.max(
+                Ingest.LEAST_FAILOVER_MILLIS, number("Braid-Failover-Ms", header, 0, Ingest.MOST_FAILOVER_MILLIS));
+    }
+
+    private static int spanMillis(@Nullable String header) {
+        return header == null
+                ? Declaration.MOST_SPAN_MILLIS
+                : number("Braid-Span-Ms", header, 1, Declaration.MOST_SPAN_MILLIS);
+    }
+
+    private static int number(String name, String header, int least, int most) {
         try {
-            int millis = Integer.parseInt(header);
-            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS)
-                return Math.max(Ingest.LEAST_FAILOVER_MILLIS, millis);
+            int number = Integer.parseInt(header);
+            if (number >= least && number <= most) return number;
         } catch (NumberFormatException _) {
             // It gets the same refusal as a number out of range.
         }
-        throw new HttpError(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
+        throw new HttpError(400, name + " must be a whole number from " + least + " to " + most);
     }
 }

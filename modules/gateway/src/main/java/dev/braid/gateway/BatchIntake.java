@@ -11,6 +11,7 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.inlet.Inlet;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
@@ -84,7 +85,7 @@ final class BatchIntake {
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
-        if (headers.failoverMillis() == 0)
+        if (headers.declaration().failoverMillis() == 0)
             exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> {
                 sender.noteAnswered();
                 exchange.refuse(tooManyBatches());
@@ -256,7 +257,7 @@ final class BatchIntake {
         private boolean isSuperfluous(IngestCondition condition) {
             // A pause leaves thousands, which are too old to show that their sources live.
             if (condition.hasJustWoken()) return true;
-            boolean mayBeHedge = headers.failoverMillis() > 0 || condition.isBeingHedged();
+            boolean mayBeHedge = headers.declaration().failoverMillis() > 0 || condition.isBeingHedged();
             return mayBeHedge && sender.noteBrokenOff(body.head());
         }
 
@@ -303,7 +304,7 @@ final class BatchIntake {
                 saveParts(
                         target,
                         parsed,
-                        headers.failoverMillis(),
+                        headers.declaration(),
                         isBacklog,
                         answerer(exchange, echoes, parsed, bodyBytes, ownTrio, startNanos));
             } catch (HttpError refusal) {
@@ -316,7 +317,7 @@ final class BatchIntake {
     private void saveParts(
             IngestTarget target,
             ParsedBatch parsed,
-            int failoverMillis,
+            Declaration declaration,
             boolean isBacklog,
             Consumer<SaveOutcome> reply) {
         String stream = target.stream().name();
@@ -328,14 +329,14 @@ final class BatchIntake {
                         target.site(),
                         stream,
                         untimed,
-                        0,
+                        Declaration.NONE,
                         second -> reply.accept(
                                 second instanceof SaveOutcome.Saved alsoSaved
                                         ? joined(parsed, saved, alsoSaved)
                                         : second)));
         };
-        if (isBacklog) inlet.saveBacklog(target.site(), stream, parsed.batch(), failoverMillis, goOn);
-        else inlet.save(target.site(), stream, parsed.batch(), failoverMillis, goOn);
+        if (isBacklog) inlet.saveBacklog(target.site(), stream, parsed.batch(), declaration, goOn);
+        else inlet.save(target.site(), stream, parsed.batch(), declaration, goOn);
     }
 
     private static SaveOutcome joined(ParsedBatch parsed, SaveOutcome.Saved timed, SaveOutcome.Saved untimed) {

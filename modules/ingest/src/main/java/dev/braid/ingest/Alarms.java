@@ -147,7 +147,7 @@ final class Alarms {
                     "ingest-sources-late",
                     trio + "seldom",
                     "At " + trio + ", " + named(culprits.seldom()) + " send less often than once a second.",
-                    lateRows + " Each holds windows for its grace.",
+                    "Each holds windows up at first. Then it gets only its grace, and some of its rows count in no live window.",
                     "Have them send at least once a second, an empty batch if need be, or give their stream a grace as long as their pauses.");
         if (!culprits.behind().isEmpty())
             found.add(

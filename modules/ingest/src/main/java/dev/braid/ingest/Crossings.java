@@ -67,10 +67,7 @@ final class Crossings {
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         switch (offer.kind()) {
             case VOTE -> saver.save(offer, UnaryOperator.identity(), reply);
-            case PLACEHOLDER -> {
-                if (offer.spanMillis() > 0) witness.inheritSpan(offer.source(), offer.spanMillis());
-                hold(offer, followed(offer, reply));
-            }
+            case PLACEHOLDER -> hold(offer, followed(offer, reply));
             case REFERRED_BACK -> takeBack(offer, followed(offer, reply));
             case BATCH -> route(offer, reply);
         }
@@ -128,13 +125,11 @@ final class Crossings {
         Batch batch = offer.batch();
         boolean goesOn = !batch.last() && !roster.staysBehind(offer.source(), batch.until(), peers.siteMillis());
         long from = Math.max(batch.from(), move.startMillis());
-        long spanMillis = roster.knownSpanMillis(offer.source(), batch.until() - batch.from());
-        carrier.carry(
-                move.newShard(), placeholder(offer, from, batch.until(), goesOn).expecting(spanMillis), there -> {
-                    if (there instanceof SaveOutcome.Saved)
-                        saver.save(offer, Label::asLast, here -> reply.accept(joined(here, there)));
-                    else reply.accept(there);
-                });
+        carrier.carry(move.newShard(), placeholder(offer, from, batch.until(), goesOn), there -> {
+            if (there instanceof SaveOutcome.Saved)
+                saver.save(offer, Label::asLast, here -> reply.accept(joined(here, there)));
+            else reply.accept(there);
+        });
     }
 
     /**
@@ -194,7 +189,7 @@ final class Crossings {
     }
 
     private Consumer<SaveOutcome> followed(Offer offer, Consumer<SaveOutcome> reply) {
-        return witness.follow(offer.stream(), offer.batch(), offer.failoverMillis(), offer.forwarded(), reply);
+        return witness.follow(offer.stream(), offer.batch(), offer.declaration(), offer.forwarded(), reply);
     }
 
     private static Label labelOf(Offer offer) {
@@ -202,7 +197,7 @@ final class Crossings {
     }
 
     private static Offer placeholder(Offer offer, long from, long until, boolean goesOn) {
-        return Offer.withNoRows(Offer.Kind.PLACEHOLDER, offer.source(), from, until, !goesOn, offer.failoverMillis());
+        return Offer.withNoRows(Offer.Kind.PLACEHOLDER, offer.source(), from, until, !goesOn, offer.declaration());
     }
 
     private static boolean isSame(@Nullable Label one, @Nullable Label other) {

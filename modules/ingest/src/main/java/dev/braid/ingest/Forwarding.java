@@ -11,7 +11,6 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
-import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -133,17 +132,10 @@ final class Forwarding {
             return;
         }
         var forwarded = new Forwarded(in.varint(), in.varint());
-        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+        Declaration declaration = Declaration.read(in);
         Batch.Kin kin = Batch.Kin.read(in);
         shard.accept(
-                new Offer(
-                        in.oneOf(KINDS),
-                        stream,
-                        batch.with(kin),
-                        failoverMillis,
-                        forwarded,
-                        in.bounded(MOST_HOPS),
-                        in.bounded((int) Windows.LENGTH_MILLIS)),
+                new Offer(in.oneOf(KINDS), stream, batch.with(kin), declaration, forwarded, in.bounded(MOST_HOPS)),
                 answer);
     }
 
@@ -443,8 +435,8 @@ final class Forwarding {
             long askedNanos = loop.nanos();
             request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000)
                     .varint(stalledMillis);
-            batch.kin().write(request.varint(offer.failoverMillis()));
-            request.u8(offer.kind().ordinal()).varint(offer.hops() + 1).varint(offer.spanMillis());
+            batch.kin().write(offer.declaration().write(request));
+            request.u8(offer.kind().ordinal()).varint(offer.hops() + 1);
             calls.call(
                     new Calls.Target(
                             member,

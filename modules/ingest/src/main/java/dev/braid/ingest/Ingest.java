@@ -45,22 +45,22 @@ public interface Ingest extends IngestCondition {
         return batch.oneOff() == null ? buckets.ownerAt(bucket, batch.from()) : buckets.founderOf(bucket);
     }
 
-    /**
-     * Saves a batch of a stream that the site ingests. The reply comes once, within a few seconds.
-     *
-     * @param failoverMillis within this time the source offers a batch that has no receipt to a second member of its
-     *     trio; 0 if it promises nothing
-     */
-    void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply);
+    /** Saves a batch of a stream that the site ingests. The reply comes once, within a few seconds. */
+    void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply);
 
     default void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
-        save(site, stream, batch, 0, reply);
+        save(site, stream, batch, Declaration.NONE, reply);
     }
 
     /** Saves a batch that no window waits for, in the time that the others leave. {@code taken} runs once its shard has it. */
     default void saveBacklog(
-            String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, Runnable taken) {
-        save(site, stream, batch, failoverMillis, reply);
+            String site,
+            String stream,
+            Batch batch,
+            Declaration declaration,
+            Consumer<SaveOutcome> reply,
+            Runnable taken) {
+        save(site, stream, batch, declaration, reply);
         taken.run();
     }
 

@@ -18,6 +18,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -39,22 +40,27 @@ final class MemberClosing {
     private final Metrics.Timing sealDelay;
     private final Metrics.Counter givenUp;
 
-    /** @param mayJudge false for a window that sources are still coming over for, from another shard */
+    /**
+     * @param mayJudge false for a window that sources are still coming over for, from another shard
+     * @param hasMoved whether a source belongs to another shard at a time
+     */
     MemberClosing(
             MemberCore core,
             OtherShards others,
             HistoryMerge history,
             Polls.Spares spares,
             BooleanSupplier indexIsFull,
-            LongPredicate mayJudge) {
+            LongPredicate mayJudge,
+            BiPredicate<String, Long> hasMoved) {
         this.core = core;
         peerWatch = new PeerWatch(
                 core.loop, core.peers, core.availability, failed -> history.due(core.peers.other(failed)));
         forwarders = new Forwarders(others, core.name, core.readThrough);
         witness = new RequestWitness(core.peers, core.ledger, core.roster, peerWatch);
         polls = new Polls(core.peers, core.pulse, core.roster, forwarders, spares, core.transfers::isBringing);
-        outages = new OutageDetector(core.roster, polls, indexIsFull, others);
-        grace = new GracePeriod(core.loop, core.pulse, core.peers, core.ledger, core.roster, peerWatch, polls, outages);
+        outages = new OutageDetector(core.roster, polls, indexIsFull, hasMoved, others);
+        grace = new GracePeriod(
+                core.loop, core.pulse, core.peers, core.ledger, core.roster, peerWatch, polls, outages, witness);
         closer = new Closer(
                 core.loop,
                 core.pulse,
@@ -102,7 +108,7 @@ final class MemberClosing {
             case JUDGED -> closer.receiveJudged(peer, in);
             case SLOW_ANSWER -> witness.receiveSlowAnswer(in, core.store);
             case HEADS_UP -> witness.hear(HeadsUp.read(in));
-            case SPAN -> witness.receiveSpan(in);
+            case HOLDING -> witness.receiveHolding(in, core.store);
             case SOURCE -> witness.receiveSource(in);
             case RELEASE -> releaseHere();
             case RELEASE_GONE -> releaseGoneHere();

@@ -116,7 +116,7 @@ final class MemberSaving {
     /** Only for a member that has merged with its peers. */
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         // A source that declares 0 sends a heads-up first, and only after several ticks.
-        if (offer.failoverMillis() != Ingest.LEAST_FAILOVER_MILLIS) ticker.mayBeHedged();
+        if (offer.declaration().failoverMillis() != Ingest.LEAST_FAILOVER_MILLIS) ticker.mayBeHedged();
         if (offer.batch().isStamped())
             stamper.save(
                     offer.stream(),
@@ -132,7 +132,7 @@ final class MemberSaving {
                     offer.stream(),
                     offer.batch(),
                     UnaryOperator.identity(),
-                    witness.follow(offer.stream(), offer.batch(), offer.failoverMillis(), offer.forwarded(), reply));
+                    witness.follow(offer.stream(), offer.batch(), offer.declaration(), offer.forwarded(), reply));
         else crossings.save(offer, reply);
     }
 

@@ -226,7 +226,8 @@ final class Moves {
         if (voting || !plan.equals(buckets.planned())) return;
         voting = true;
         long from = Windows.startMillis(plan.voteWindow());
-        Offer vote = Offer.withNoRows(Offer.Kind.VOTE, SourceId.VOTES, from, from + (inFavour ? 1 : 2), true, 0);
+        Offer vote = Offer.withNoRows(
+                Offer.Kind.VOTE, SourceId.VOTES, from, from + (inFavour ? 1 : 2), true, Declaration.NONE);
         carrier.carry(plan.oldShard(), vote, outcome -> {
             voting = false;
             if (outcome instanceof SaveOutcome.Saved) decide(plan, inFavour);

@@ -15,16 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forwarded null at the node that its source sent it to
  * @param hops how often it has been passed to another node
- * @param spanMillis of a placeholder: how long the old shard expects its source's batches to be. Otherwise 0.
  */
 record Offer(
         Kind kind,
         String stream,
         Batch batch,
-        int failoverMillis,
+        Declaration declaration,
         @Nullable Forwarded forwarded,
-        int hops,
-        int spanMillis) {
+        int hops) {
     /** Sent by ordinal. */
     enum Kind {
         /** From a source, for whichever trio has its bucket. */
@@ -43,33 +41,29 @@ record Offer(
 
     private static final Schema TIMES = Schema.of(new Field("ts", Type.BIGINT, false));
 
-    static Offer withNoRows(Kind kind, SourceId source, long from, long until, boolean last, int failoverMillis) {
+    static Offer withNoRows(Kind kind, SourceId source, long from, long until, boolean last, Declaration declaration) {
         Batch batch = Batch.of(source.name(), from, until, last, new Rows(TIMES));
-        return new Offer(kind, source.stream(), batch, failoverMillis, null, 0, 0);
+        return new Offer(kind, source.stream(), batch, declaration, null, 0);
     }
 
     SourceId source() {
         return new SourceId(stream, batch.source());
     }
 
-    Offer expecting(long span) {
-        return new Offer(kind, stream, batch, failoverMillis, forwarded, hops, (int) span);
-    }
-
     Offer referredBack() {
-        return new Offer(Kind.REFERRED_BACK, stream, batch, failoverMillis, forwarded, hops, spanMillis);
+        return new Offer(Kind.REFERRED_BACK, stream, batch, declaration, forwarded, hops);
     }
 
     /** Gets the receipt or refusal that stored batches call for, and is never saved anew. */
     Offer onlyIfSaved() {
         Batch.Kin kin = batch.kin();
         Batch same = batch.with(new Batch.Kin(kin.formerDigests(), kin.savedAs(), kin.rejectedRows(), true));
-        return new Offer(kind, stream, same, failoverMillis, forwarded, hops, spanMillis);
+        return new Offer(kind, stream, same, declaration, forwarded, hops);
     }
 
     /** A part of a placeholder. */
     Offer between(long from, long until) {
         Batch part = Batch.of(batch.source(), from, until, batch.last() && until == batch.until(), new Rows(TIMES));
-        return new Offer(kind, stream, part, failoverMillis, forwarded, hops, spanMillis);
+        return new Offer(kind, stream, part, declaration, forwarded, hops);
     }
 }

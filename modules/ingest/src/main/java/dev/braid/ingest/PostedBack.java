@@ -37,7 +37,7 @@ final class PostedBack {
 
         Batch onlyIfSaved = batch.with(
                 new Batch.Kin(List.of(), batch.kin().savedAs(), batch.kin().rejectedRows(), true));
-        var question = new Offer(Offer.Kind.BATCH, line.stream(), onlyIfSaved, 0, null, 0, 0);
+        var question = new Offer(Offer.Kind.BATCH, line.stream(), onlyIfSaved, Declaration.NONE, null, 0);
         var answers = new ArrayList<SaveOutcome>();
         for (String shard : others)
             carrier.carry(shard, question, answer -> {

@@ -250,8 +250,8 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0, 0);
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, declaration, null, 0);
         if (!(route(site, offer, reply) instanceof LocalShard shard)) return;
         loops.offeredTo(shard.number);
         shard.ask((member, outcome) -> member.take(offer, outcome), reply);
@@ -259,8 +259,13 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void saveBacklog(
-            String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, Runnable taken) {
-        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0, 0);
+            String site,
+            String stream,
+            Batch batch,
+            Declaration declaration,
+            Consumer<SaveOutcome> reply,
+            Runnable taken) {
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, declaration, null, 0);
         if (route(site, offer, reply) instanceof LocalShard shard)
             shard.askAtLeisure((member, outcome) -> member.take(offer, outcome), reply, taken);
         else taken.run();

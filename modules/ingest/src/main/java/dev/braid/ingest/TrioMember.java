@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.arrival.Arrivals;
@@ -101,7 +102,13 @@ final class TrioMember implements TrioPeer.Handler {
         catalogFence = new CatalogFence(loop, store, on.common.cluster().get());
         recovering = new MemberRecovery(core, on);
         closing = new MemberClosing(
-                core, others, recovering.history, this::supply, this::isIndexNearlyFull, this::mayJudge);
+                core,
+                others,
+                recovering.history,
+                this::supply,
+                this::isIndexNearlyFull,
+                this::mayJudge,
+                this::hasMoved);
         saving = new MemberSaving(core, others, catalog, recovering, closing);
 
         var arrivals = new Arrivals(store, core.fetcher, saving.arrivalIndex, recovering::mayBeOnNoDisk);
@@ -357,7 +364,7 @@ final class TrioMember implements TrioPeer.Handler {
         switch (item) {
             case COPY, NOTICE, REPEAT, END_OF_BLOCK, SAVED, HELD, LACKING, PARSED, STORED, SPARE, ENDORSE, ENDORSED ->
                 saving.receive(peer, item, in);
-            case POLL, LEASES, JUDGED, SLOW_ANSWER, HEADS_UP, SPAN, SOURCE, RELEASE, RELEASE_GONE ->
+            case POLL, LEASES, JUDGED, SLOW_ANSWER, HEADS_UP, HOLDING, SOURCE, RELEASE, RELEASE_GONE ->
                 closing.receive(peer, item, in);
             case GREETING, FENCE, REACH, PROVENANCE, HIGH_WATER, OLD_DISKS, RECOPY, RECOPIED ->
                 recovering.receive(peer, item, in);
@@ -480,6 +487,11 @@ final class TrioMember implements TrioPeer.Handler {
 
     private boolean mayJudge(long window) {
         return saving.moves.mayJudge(window);
+    }
+
+    private boolean hasMoved(String source, long millis) {
+        Buckets buckets = saving.moves.buckets();
+        return !buckets.ownerAt(buckets.bucketOf(source), millis).equals(core.name);
     }
 
     /** Whether this full member could seal windows with a peer, though no two can take a batch. */

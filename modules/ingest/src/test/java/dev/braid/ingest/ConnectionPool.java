@@ -13,7 +13,7 @@ final class ConnectionPool {
     private static final long TIMEOUT_MILLIS = 3000;
     private static final double QUICK_MILLIS = 0.5;
 
-    private record Request(Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, long sinceMillis) {}
+    private record Request(Batch batch, Declaration declaration, Consumer<SaveOutcome> reply, long sinceMillis) {}
 
     double serviceMillis = QUICK_MILLIS;
 
@@ -30,8 +30,8 @@ final class ConnectionPool {
         free = connections;
     }
 
-    void send(Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        if (underWay.add(batch.digest())) waiting.add(new Request(batch, failoverMillis, reply, site.world.millis()));
+    void send(Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        if (underWay.add(batch.digest())) waiting.add(new Request(batch, declaration, reply, site.world.millis()));
         sendWaiting();
     }
 
@@ -55,7 +55,7 @@ final class ConnectionPool {
             free--;
             busyUntilMillis = Math.max(busyUntilMillis, (double) now) + serviceMillis;
             site.parseMillis[node] = (long) busyUntilMillis - now;
-            site.send(node, TestSite.STREAM, request.batch, request.failoverMillis, outcome -> {
+            site.send(node, TestSite.STREAM, request.batch, request.declaration, outcome -> {
                 free++;
                 underWay.remove(request.batch.digest());
                 sendWaiting();

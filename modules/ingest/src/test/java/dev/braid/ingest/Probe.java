@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A source that makes batches at a steady pace. It hedges after 50 ms, or naively keeps to one node for up to 3 s. */
+/** A source that makes batches at a steady pace, and declares that span. It hedges after 50 ms, or naively keeps to one node for up to 3 s. */
 final class Probe {
     private static final Logger LOG = LoggerFactory.getLogger(Probe.class);
     private static final long HEDGE_MILLIS = 50, LONGEST_HEDGE_MILLIS = 250, TIMEOUT_MILLIS = 3000, RETRY_MILLIS = 100;
@@ -229,8 +229,9 @@ final class Probe {
     }
 
     private void send(int target, Batch batch, Consumer<SaveOutcome> reply) {
-        if (pools.isEmpty()) site.send(target, TestSite.STREAM, batch, failoverMillis, reply);
-        else pools.get(target).send(batch, failoverMillis, reply);
+        var declaration = new Declaration(failoverMillis, (int) Math.min(batchMillis, Declaration.MOST_SPAN_MILLIS));
+        if (pools.isEmpty()) site.send(target, TestSite.STREAM, batch, declaration, reply);
+        else pools.get(target).send(batch, declaration, reply);
     }
 
     private void saved(Sent one, int target, SaveOutcome.Saved receipt) {

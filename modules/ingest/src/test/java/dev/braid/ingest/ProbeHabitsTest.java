@@ -134,7 +134,7 @@ class ProbeHabitsTest {
         site.run(3000).machine(0).kill();
         site.addProbe(1, false).clockMillis = -4000;
         site.addProbe(1, false).batchMillis = 6000;
-        long window = site.run(20_000).window();
+        long window = site.run(60_000).window();
         assertThat(site.run(40_000).worstDelayMillis(window)).isLessThan(520);
     }
 
@@ -201,10 +201,11 @@ class ProbeHabitsTest {
     @Test
     void sourcesThatAreLateByHabitAreNamedWithTheirCure() {
         TestSite site = new TestSite(1).start();
-        site.addProbes(12, false).getFirst().fallSilent(20_000);
+        site.addProbes(12, false);
         site.addProbe(0, false).batchMillis = 5000;
         site.addProbe(1, false).clockMillis = -3000;
-        Probe unsteady = site.addProbe(2, false).sendHeadsUps();
+        Probe unsteady = site.run(60_000).addProbe(2, false).sendHeadsUps();
+        site.probes.getFirst().fallSilent(20_000);
         for (int turn = 0; turn < 8; turn++) site.run(5000).probes.getLast().fallSilent(2000);
         assertThat(warnings(site, "ingest-sources-late"))
                 .satisfiesExactlyInAnyOrder(

@@ -22,6 +22,7 @@ class StalledProbeTest {
     private static List<Long> lateWindowsAfterAStallOf(long millis, int declaredMillis) {
         TestSite site = new TestSite(1).start();
         site.declaredMillis = declaredMillis;
+        site.declaredSpanMillis = 1000;
         for (Probe probe : site.addProbes(18, false)) {
             probe.returnsHome = true;
             probe.phaseMillis = 13L * site.probes.indexOf(probe);

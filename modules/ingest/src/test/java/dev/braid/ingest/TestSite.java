@@ -111,6 +111,8 @@ final class TestSite {
     /** What the batches that a test sends by itself declare, or 0. */
     int declaredMillis;
 
+    int declaredSpanMillis = 250;
+
     /** How long each node's requests wait for its parsers. */
     final long[] parseMillis;
 
@@ -379,6 +381,10 @@ final class TestSite {
     }
 
     void send(int node, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+        send(node, stream, batch, new Declaration(failoverMillis, declaredSpanMillis), reply);
+    }
+
+    void send(int node, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
         handovers.add(Map.entry(node, batch.digest()));
         cross(node, () -> {
             if (!machine(node).isUp()) reply.accept(new SaveOutcome.Unavailable("connection refused"));
@@ -391,7 +397,7 @@ final class TestSite {
                                                 SITE,
                                                 stream,
                                                 batch,
-                                                failoverMillis,
+                                                declaration,
                                                 outcome -> cross(node, () -> reply.accept(outcome)))));
         });
     }
@@ -471,6 +477,12 @@ final class TestSite {
             worst = Math.max(worst, (seal == null ? world.millis() : seal.atMillis) - Windows.endMillis(window));
         }
         return worst;
+    }
+
+    long membersAwaitingALease() {
+        return running.values().stream()
+                .filter(node -> node.trios().getFirst().awaitsALease())
+                .count();
     }
 
     List<String> warnings(int node) {

@@ -127,6 +127,16 @@ class BatchesTest {
     }
 
     @Test
+    void soDoesADeclaredSpan() throws Exception {
+        assertThat(post(batch(1)).status()).isEqualTo(200);
+        assertThat(node.member.spanMillis).isEqualTo(1000);
+        assertThat(post(batch(1), "Braid-Span-Ms: 250").status()).isEqualTo(200);
+        assertThat(node.member.spanMillis).isEqualTo(250);
+        for (String bad : List.of("0", "1001", "soon"))
+            assertThat(post(batch(1), "Braid-Span-Ms: " + bad).body()).contains("Braid-Span-Ms", "1 to 1000");
+    }
+
+    @Test
     void eachOutcomeHasItsStatusAndDetail() throws IOException {
         node.member.saveOutcome = new SaveOutcome.Overlaps(1750);
         assertThat(post(batch(1)))

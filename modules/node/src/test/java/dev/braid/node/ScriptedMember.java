@@ -10,6 +10,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
@@ -70,7 +71,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     volatile boolean turnedAway;
     final List<String> refusedSources = new CopyOnWriteArrayList<>();
     final List<String> brokenOffSources = new CopyOnWriteArrayList<>();
-    volatile int failoverMillis;
+    volatile int failoverMillis, spanMillis;
     volatile int windowsRead;
     volatile long oldestReadable;
 
@@ -130,8 +131,9 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        this.failoverMillis = failoverMillis;
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        failoverMillis = declaration.failoverMillis();
+        spanMillis = declaration.spanMillis();
         saved.add(batch);
         savedAtSites.add(site);
         if (saveOutcome == null) unanswered.add(reply);

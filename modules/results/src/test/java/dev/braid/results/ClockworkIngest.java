@@ -3,6 +3,7 @@ package dev.braid.results;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
@@ -99,7 +100,7 @@ final class ClockworkIngest implements Ingest, SealedLog {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 

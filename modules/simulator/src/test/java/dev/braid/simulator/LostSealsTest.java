@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Mark;
 import dev.braid.ingest.SaveOutcome;
@@ -221,7 +222,7 @@ class LostSealsTest extends TableScenario {
                 .run(() -> cluster.running(ids.getFirst())
                         .member()
                         .ingest()
-                        .save("s2", "measurements", batch, 0, replies::add));
+                        .save("s2", "measurements", batch, Declaration.NONE, replies::add));
         assertThat(world.runUntil(() -> !replies.isEmpty(), Duration.ofMillis(300)))
                 .isTrue();
         return new Mark(clusterId(), Windows.of(world.millis()), 0, ((SaveOutcome.Saved) replies.getFirst()).stub());

@@ -9,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
+import dev.braid.ingest.Declaration;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -198,7 +199,9 @@ class OwedRowsTest extends TableScenario {
                 .request(body, null, new Digest(1, fillers))
                 .batch();
         var node = cluster.running(membersOfS2().get(fillers % 3));
-        node.loop().schedule(0, () -> node.member().ingest().save("s2", "route_changes", batch, 0, _ -> {}));
+        node.loop()
+                .schedule(
+                        0, () -> node.member().ingest().save("s2", "route_changes", batch, Declaration.NONE, _ -> {}));
         world.runFor(Duration.ofSeconds(1));
     }
 

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
@@ -78,7 +79,7 @@ class PausedClientLoopTest {
                 Batch.of(source, world.millis() - (left == BATCHES ? 0 : BATCH_MILLIS), world.millis(), false, rows);
         cluster.machine(node)
                 .run(() -> cluster.clientLoops(node)
-                        .save(site.name(), DrawnGeography.MEASUREMENTS, batch, 0, outcomes::add));
+                        .save(site.name(), DrawnGeography.MEASUREMENTS, batch, Declaration.NONE, outcomes::add));
         if (left > 1) world.after(Duration.ofMillis(BATCH_MILLIS), () -> send(site, node, source, left - 1));
     }
 }

@@ -8,6 +8,7 @@ import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
+import dev.braid.ingest.Declaration;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.wire.Digest;
@@ -460,7 +461,10 @@ class TableCustodyTest extends TableScenario {
                     .collect(Collectors.joining(","));
             byte[] body = ("{\"source\":\"burst\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
             Batch batch = parser.request(body, null, new Digest(1, second)).batch();
-            node.loop().schedule(0, () -> node.member().ingest().save("s0", "route_changes", batch, 0, _ -> {}));
+            node.loop()
+                    .schedule(
+                            0,
+                            () -> node.member().ingest().save("s0", "route_changes", batch, Declaration.NONE, _ -> {}));
             world.runFor(Duration.ofSeconds(1));
         }
         world.runFor(Duration.ofSeconds(60));

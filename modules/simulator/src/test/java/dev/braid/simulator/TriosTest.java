@@ -12,6 +12,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.ingest.Declaration;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -95,7 +96,10 @@ class TriosTest extends TrioScenario {
         Batch first = Batch.of(source, at - 1000, at - 250, false, new Rows(stream.schema()));
         var node = new NodeId("s0-4");
         cluster.machine(node)
-                .run(() -> cluster.running(node).member().ingest().save("s0", stream.name(), first, 0, _ -> {}));
+                .run(() -> cluster.running(node)
+                        .member()
+                        .ingest()
+                        .save("s0", stream.name(), first, Declaration.NONE, _ -> {}));
         world.runFor(Duration.ofSeconds(7));
         Requests.ok(cluster, node, "POST sites/s0/release", "");
         await(() -> console.nextWindow() > move.window());

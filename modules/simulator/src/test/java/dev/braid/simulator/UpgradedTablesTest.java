@@ -13,6 +13,7 @@ import dev.braid.control.lifecycle.Handovers;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
+import dev.braid.ingest.Declaration;
 import dev.braid.operators.plan.Planner;
 import dev.braid.upgrade.OwnerMark;
 import dev.braid.wire.Windows;
@@ -171,7 +172,8 @@ class UpgradedTablesTest extends ScriptScenario {
         }
         Batch batch = Batch.of(source, millis, millis + 1, true, rows);
         var node = new NodeId("s0-1");
-        cluster.machine(node).run(() -> cluster.clientLoops(node).save("s0", "measurements", batch, 0, _ -> {}));
+        cluster.machine(node)
+                .run(() -> cluster.clientLoops(node).save("s0", "measurements", batch, Declaration.NONE, _ -> {}));
     }
 
     private static Table filtered(TableUse use) {

@@ -35,8 +35,8 @@ final class SharedConversation implements Conversation {
     private static final String HANDSHAKE_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
     private static final int NORMAL_CLOSURE = 1000, PROTOCOL_ERROR = 1002, POLICY_VIOLATION = 1008;
 
-    /** The one header that may change between messages. */
-    private static final Pattern FAILOVER = Pattern.compile("(?i)(braid-failover-ms): *(\\p{Graph}+)");
+    /** The headers that may change between messages. */
+    private static final Pattern DECLARATION = Pattern.compile("(?i)(braid-(?:failover|span)-ms): *(\\p{Graph}+)");
 
     private final HttpConnection connection;
     private final String binaryType;
@@ -195,7 +195,7 @@ final class SharedConversation implements Conversation {
     }
 
     private void changeHeader(String line) {
-        Matcher header = FAILOVER.matcher(line.strip());
+        Matcher header = DECLARATION.matcher(line.strip());
         if (!header.matches()) throw badSetting();
         textRequest = textRequest.asPost(typed(Json.CONTENT_TYPE).set(header.group(1), header.group(2)));
         binaryRequest = textRequest.asPost(typed(binaryType));

@@ -1,6 +1,7 @@
 package dev.braid.gateway.inlet;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
@@ -19,8 +20,8 @@ record DirectInlet(Ingest ingest) implements Inlet {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        ingest.save(site, stream, batch, failoverMillis, reply);
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        ingest.save(site, stream, batch, declaration, reply);
     }
 
     @Override
@@ -39,8 +40,9 @@ record DirectInlet(Ingest ingest) implements Inlet {
     }
 
     @Override
-    public void saveBacklog(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        save(site, stream, batch, failoverMillis, reply);
+    public void saveBacklog(
+            String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        save(site, stream, batch, declaration, reply);
     }
 
     @Override

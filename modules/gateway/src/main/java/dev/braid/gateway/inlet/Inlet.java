@@ -1,6 +1,7 @@
 package dev.braid.gateway.inlet;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
@@ -21,7 +22,7 @@ public interface Inlet {
     IngestCondition condition();
 
     /** See {@link Ingest#save}. */
-    void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply);
+    void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply);
 
     void tell(Consumer<Ingest> news);
 
@@ -31,7 +32,7 @@ public interface Inlet {
     void whenTaken(Runnable task);
 
     /** Saves a batch that no window waits for, in the time that the others leave. */
-    void saveBacklog(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply);
+    void saveBacklog(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply);
 
     /** Runs a task once there is room for another of those. */
     void whenBacklogHasRoom(Runnable task);

@@ -1,6 +1,7 @@
 package dev.braid.gateway.inlet;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
@@ -68,8 +69,8 @@ public final class MailedInlet implements Inlet {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        live.post(() -> ingest.save(site, stream, batch, failoverMillis, mailed(reply)));
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
+        live.post(() -> ingest.save(site, stream, batch, declaration, mailed(reply)));
     }
 
     @Override
@@ -94,10 +95,11 @@ public final class MailedInlet implements Inlet {
     }
 
     @Override
-    public void saveBacklog(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+    public void saveBacklog(
+            String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
         backlogOnTheWay++;
         backlog.post(() -> ingest.saveBacklog(
-                site, stream, batch, failoverMillis, mailed(reply), () -> back.post(this::backlogTaken)));
+                site, stream, batch, declaration, mailed(reply), () -> back.post(this::backlogTaken)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.wire.Windows;
+
 /**
  * When this member could have saved a source's batch. Only that time counts against a source, and only once the member
  * has read through it.
@@ -14,6 +16,9 @@ public final class Availability {
     /** Less than a source's timeout, so a request that is abandoned within it came before the member woke. */
     private static final long WAKING_MILLIS = 2000;
 
+    /** An outage or a failure that goes on is noted again within this time. */
+    private static final long LASTING_MILLIS = 250;
+
     final ReadThrough readThrough;
     long peerFailedAt = ReadThrough.NEVER;
 
@@ -27,6 +32,7 @@ public final class Availability {
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
     private long queueMillis, queueMeasuredAt = ReadThrough.NEVER;
+    private long cutOffAt = ReadThrough.NEVER;
     private long doubtedAt;
     private long troubledAt;
 
@@ -107,6 +113,24 @@ public final class Availability {
     void shutOut(long fromAt, long untilAt) {
         shutOutAt = Math.max(shutOutAt, untilAt);
         fail(fromAt, untilAt);
+    }
+
+    /** Half of the sources were missing meanwhile. */
+    void cutOff(long fromAt, long untilAt) {
+        cutOffAt = untilAt;
+        shutOut(fromAt, untilAt);
+    }
+
+    /** Whether half of the sources are missing, or over a window behind. Logs, warnings and reports all go by this. */
+    boolean isInOutage() {
+        return readThrough.at() - cutOffAt < LASTING_MILLIS || queueMillis() > Windows.LENGTH_MILLIS;
+    }
+
+    /** If not, no lease has an end that this member could name. */
+    boolean isCountingTime() {
+        return !isInOutage()
+                && nowAt() - failures.lastUntilAt() >= LASTING_MILLIS
+                && nowAt() - throughAt() < PeerWatch.FAILURE_MILLIS;
     }
 
     long shutOutAt() {

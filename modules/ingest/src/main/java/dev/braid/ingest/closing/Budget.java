@@ -4,11 +4,11 @@ import dev.braid.wire.Windows;
 
 /**
  * The time for which a source may stay behind by its own doing. A slow clock or a narrow uplink renews its lease with every batch, and
- * would otherwise hold windows for ever. It may be behind for half a minute, and further behind than its lease for two leases. A minute at
- * the present earns that back. A source that has never been there has one lease, or only its grace if it would make every window late.
+ * would otherwise hold windows for ever. So would one that sends less than once a second. It may be behind for three leases, or half a minute if that
+ * is more, and further behind than its lease for two leases. Time at the present earns that back. A source that has never been there has one lease, or only its grace if it would make every window late.
  */
 final class Budget {
-    private static final long BEHIND_MILLIS = 30_000, LEASES = 2, REFILL_MILLIS = 60_000;
+    private static final long BEHIND_MILLIS = 30_000, BEHIND_LEASES = 3, LEASES = 2, REFILL_MILLIS = 60_000;
     private static final long UNMEASURED = Integer.MAX_VALUE;
 
     /** A source that waits for each receipt may need as long again to send the next batch. */
@@ -62,8 +62,8 @@ final class Budget {
         leastLagMillis = Math.min(leastLagMillis, millis);
     }
 
-    /** The source's gapless coverage has grown from one time to another. */
-    void advance(long from, long until, long nowMillis) {
+    /** The source's gapless coverage has grown from one time to another, by a batch of some span. */
+    void advance(long from, long until, long spanMillis, long nowMillis) {
         long now = availability.nowAt(), grace = source.stream.graceMillis();
         long elapsedMillis = Math.min(now - advancedAt, REFILL_MILLIS);
         long leaseMillis = source.lease.millis(Windows.of(from));
@@ -73,7 +73,7 @@ final class Budget {
         // One that began in an outage has yet to show that its clock is right, and is doing so while it gains.
         boolean isCatchingUp = mayHaveBeenHeldUp && lagMillis < bestLagMillis && behindMillis <= leaseMillis;
         if (!wasSpent || isCatchingUp) spentAt = now;
-        if (leastLagMillis <= grace) mostBehindMillis = BEHIND_MILLIS;
+        if (leastLagMillis <= grace) mostBehindMillis = Math.max(BEHIND_MILLIS, BEHIND_LEASES * source.lease.millis());
         else if (leastLagMillis <= Windows.DEADLINE_MILLIS) mostBehindMillis = source.lease.millis();
         // What it has made up was a backlog, and no slow clock.
         else mostBehindMillis = Math.clamp(firstLagMillis - leastLagMillis, grace, source.lease.millis());
@@ -91,8 +91,12 @@ final class Budget {
         }
         waitedMillis -= availability.lagMillis();
         if (lagMillis > worstLagMillis) markLag();
-        long ownMillis =
-                isOwnDoing(elapsedMillis, leaseMillis) ? Math.clamp(waitedMillis - grace, 0, elapsedMillis) : 0;
+        // One that was given up on between two batches has held a window for its lease.
+        boolean hasPaused = !source.awaited && source.wasGivenUpOn && spanMillis > leaseMillis;
+        // It would not be awaited after any other silence of its own that outlasted its lease.
+        boolean wasExcused = !hasPaused && elapsedMillis > leaseMillis + source.lease.spanMillis();
+        long mostMillis = hasPaused ? Math.min(elapsedMillis, leaseMillis) : elapsedMillis;
+        long ownMillis = !wasExcused && isOwnDoing(elapsedMillis) ? Math.clamp(waitedMillis - grace, 0, mostMillis) : 0;
         if (lagMillis < worstLagMillis) spentSinceWorstMillis += ownMillis;
         long repaidMillis = Math.clamp(GAIN_FACTOR * (bestLagMillis - lagMillis), 0, spentSinceWorstMillis);
         spentSinceWorstMillis -= repaidMillis;
@@ -122,13 +126,11 @@ final class Budget {
         farBehindMillis -= creditMillis;
     }
 
-    private boolean isOwnDoing(long elapsedMillis, long leaseMillis) {
+    private boolean isOwnDoing(long elapsedMillis) {
         long grace = source.stream.graceMillis();
         boolean mayBeFailingOver = leastLagMillis <= Windows.DEADLINE_MILLIS
                 && availability.nowAt() - availability.peerFailedAt < source.stream.failoverGraceMillis();
-        // It would not be awaited after a silence of its own that outlasted its lease.
         return (source.awaited || !isSpent())
-                && elapsedMillis <= leaseMillis + source.spans.expectedMillis()
                 && !mayBeFailingOver
                 && !availability.wasTroubledWithin(elapsedMillis)
                 && availability.queueMillis() <= grace / 2;

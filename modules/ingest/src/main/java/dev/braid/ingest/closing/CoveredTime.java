@@ -33,11 +33,6 @@ final class CoveredTime {
         size = Math.min(size + 2 - (end - first), 2 * MAX_STRETCHES);
     }
 
-    /** Where the latest stretch begins. */
-    long latestStart() {
-        return size == 0 ? 0 : bounds[size - 2];
-    }
-
     /** Where the first stretch from this moment on begins, or this moment if there is none. */
     long nextStart(long from) {
         for (int i = 0; i < size; i += 2) if (bounds[i + 1] > from) return Math.max(from, bounds[i]);

@@ -26,12 +26,12 @@ public record Culprits(
         long lagMillis = 0;
         for (Source source : sources) {
             Habits habits = source.habits;
-            if (habits.hasHeldWindows(nowAt) && source.lease.declaredMillis == 0) undeclared.add(source.id);
+            if (habits.hasHeldWindows(nowAt) && !source.lease.hasFailoverTime()) undeclared.add(source.id);
             if (!source.awaited && habits.lagsSteadily(nowAt)) {
                 if (behind.isEmpty()) lagMillis = habits.lagMillis();
                 behind.add(source.id);
-            } else if (habits.lapsesOften(nowAt))
-                (source.spans.habitualPauseMillis() > 0 ? seldom : unsteady).add(source.id);
+            } else if (habits.sendsSeldom()) seldom.add(source.id);
+            else if (habits.lapsesOften(nowAt)) unsteady.add(source.id);
         }
         return new Culprits(seldom, behind, lagMillis, unsteady, undeclared);
     }

@@ -32,6 +32,9 @@ public final class GracePeriod {
     /** How soon a waiting member looks again at what is about to change, and at the leases. */
     private static final long RETRY_MILLIS = 10, LOOK_MILLIS = 50;
 
+    /** Batches that are due at one moment come this far apart, by their clocks alone. */
+    private static final long SKEW_MILLIS = 10;
+
     private static final long NOTABLE_WAIT_MILLIS = 1500;
 
     /** A shorter cut loses no more than one segment, which TCP sends again after 200 ms. */
@@ -48,6 +51,7 @@ public final class GracePeriod {
     private final PeerWatch peerWatch;
     private final Polls polls;
     private final OutageDetector outages;
+    private final RequestWitness witness;
 
     private long window = -1;
     private long lookAt;
@@ -60,6 +64,9 @@ public final class GracePeriod {
     /** When some lease was last seen to be running here. */
     private long leasedAt;
 
+    /** When the wait was last seen to have an end. */
+    private long endSeenAt = ReadThrough.NEVER;
+
     private Loop.@Nullable Timer timer;
 
     public GracePeriod(
@@ -70,7 +77,9 @@ public final class GracePeriod {
             Roster roster,
             PeerWatch peerWatch,
             Polls polls,
-            OutageDetector outages) {
+            OutageDetector outages,
+            RequestWitness witness) {
+        this.witness = witness;
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;
@@ -106,8 +115,11 @@ public final class GracePeriod {
         }));
     }
 
+    /** Whether the window waits only for leases that are running out, as a recent look has shown. */
     public boolean awaitsALease() {
-        return isRunning() && rule != Rule.OUTAGE_GRACE && rule != Rule.RELEASED;
+        return isRunning()
+                && availability.nowAt() - endSeenAt < PeerWatch.FAILURE_MILLIS
+                && availability.isCountingTime();
     }
 
     /** Looks at the sources again in the next pass. */
@@ -137,7 +149,10 @@ public final class GracePeriod {
         // Sources that take turns are missing from every window at first, and no lease is shorter than a grace.
         Source first = roster.firstUncovered();
         if (nowMillis + LOOK_MILLIS < Windows.endMillis(window) + first.stream.graceMillis()
-                && first.releasedThroughWindow < window) return null;
+                && first.releasedThroughWindow < window) {
+            endSeenAt = availability.nowAt();
+            return null;
+        }
         List<Source> uncovered = roster.uncovered(window);
         var pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
@@ -194,7 +209,7 @@ public final class GracePeriod {
         var own = new LinkedHashMap<Source, Remainder>();
         for (Source source : pending)
             if (heldMillis < source.lease.longestMillis()) own.put(source, source.lease.remainder(window, nowMillis));
-        boolean isOutage = availability.queueMillis() > Windows.LENGTH_MILLIS;
+        boolean isOutage = availability.isInOutage();
         if (!isOutage && nowMillis > Windows.deadlineMillis(window))
             own.forEach((source, remainder) -> {
                 if (remainder.rule() == Rule.FAILOVER_GRACE) source.habits.heldWindow(now);
@@ -202,15 +217,21 @@ public final class GracePeriod {
         Remainder longest = own.values().stream().max(BY_LENGTH).orElse(new Remainder(0, Rule.OUTAGE_GRACE));
         // Polls would only add to the load while sources that are still arriving keep the window open.
         if (longest.millis() > 0) {
-            leasedAt = now;
+            leasedAt = endSeenAt = now;
             return isOutage ? new Remainder(longest.millis(), Rule.OUTAGE_GRACE) : longest;
         }
+        long owedSinceAt = ReadThrough.NEVER;
+        for (Source source : own.keySet())
+            owedSinceAt = Math.max(owedSinceAt, source.lease.owedSinceAt(window, nowMillis));
+        if (outages.isHalfUnheardSince(owedSinceAt - SKEW_MILLIS))
+            return new Remainder(RETRY_MILLIS, isOutage ? Rule.OUTAGE_GRACE : longest.rule());
         if (mayPoll) polls.askForLeases(window, pending);
         long millis = polls.anyAnswered(window) ? 0 : LOOK_MILLIS;
         for (var each : own.entrySet())
             millis = Math.max(
                     millis,
                     polls.remainingMillis(each.getKey(), window, each.getValue().millis(), leasedAt));
+        if (millis < Polls.UNMET && polls.anyAnswered(window)) endSeenAt = now;
         return new Remainder(millis, longest.rule());
     }
 
@@ -236,6 +257,7 @@ public final class GracePeriod {
         boolean due = now >= lookAt;
         if (due) {
             lookAt = now + LOOK_MILLIS;
+            if (isRunning()) witness.tellOfHeldRequests(roster.uncovered(window));
             survey(this::reconsider);
         }
         // With no batches to copy, the members would not hear that each other's disks are full.

@@ -13,7 +13,7 @@ final class Habits {
     /** Less of a gain than this is a wavering of its lag. */
     private static final long GAIN_MILLIS = 1000;
 
-    private int lapses;
+    private int lapses, longPauses;
     private long lapsedAt = ReadThrough.NEVER;
     private long laggingSinceAt = ReadThrough.NEVER;
     private long laggedAt = ReadThrough.NEVER;
@@ -33,6 +33,15 @@ final class Habits {
             lagMillis = millis;
         }
         laggedAt = nowAt;
+    }
+
+    /** Its newest batch has come as it ended, and was longer than its stream waits for, or not. */
+    void paused(boolean tooLong) {
+        longPauses = tooLong ? Math.min(longPauses + 1, HABITUAL_LAPSES) : 0;
+    }
+
+    boolean sendsSeldom() {
+        return longPauses == HABITUAL_LAPSES;
     }
 
     void heldWindow(long nowAt) {

@@ -1,8 +1,11 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.wire.Windows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long a window waits for a source. The lease is the source's grace and its failover time, and starts again whenever the source does
@@ -21,18 +24,24 @@ final class Lease {
     /** By peer, the session in which the declaration was last passed on. */
     final int[] sharedInSession = new int[2];
 
-    /** 0 if it declares nothing, or this member hasn't heard. */
-    int declaredMillis;
+    Declaration declared = Declaration.NONE;
 
     /** Whether its newest batch came by way of a node outside the trio. */
     boolean isForwarded;
 
     int heldRequests;
+
+    /** The batch of the last of those. */
+    @Nullable
+    Batch heldBatch;
+
     long renewedAt = ReadThrough.NEVER, refusedAt = ReadThrough.NEVER, forwardedAt = ReadThrough.NEVER;
 
     private final Source source;
     private final Availability availability;
-    private int formerMillis, headsUpMillis;
+    private boolean hasDeclared;
+    private Declaration former = Declaration.NONE;
+    private int headsUpMillis;
     private long formerBindsUntilAt = ReadThrough.NEVER, headsUpUntil;
 
     Lease(Source source, Availability availability) {
@@ -41,12 +50,29 @@ final class Lease {
     }
 
     /** A shorter time binds only after a while, since declarations that different members pass on can overtake each other. */
-    void declare(int millis) {
-        if (millis > 0 && millis < declaredMillis) {
-            formerMillis = bindingMillis();
+    void declare(Declaration next) {
+        boolean isShorter = (next.failoverMillis() > 0 && next.failoverMillis() < declared.failoverMillis())
+                || next.spanMillis() < declared.spanMillis();
+        if (hasDeclared && isShorter) {
+            former = new Declaration(bindingMillis(), bindingSpanMillis());
             formerBindsUntilAt = availability.nowAt() + SHORTENING_MILLIS;
         }
-        declaredMillis = millis;
+        hasDeclared = true;
+        declared = next;
+    }
+
+    /** Takes a peer's word, unless this member has heard a declaration since its start. None is stored. */
+    void recall(Declaration atAPeer) {
+        if (!hasDeclared && !atAPeer.equals(Declaration.NONE)) declare(atAPeer);
+    }
+
+    boolean hasFailoverTime() {
+        return declared.failoverMillis() > 0;
+    }
+
+    /** The time that it may take between two batches. A program that has just started is still loading its code. */
+    int spanMillis() {
+        return source.hasJustBegun() && !source.hasComeOver ? Declaration.MOST_SPAN_MILLIS : bindingSpanMillis();
     }
 
     /** Takes a heads-up, and says whether it is news. It renews nothing, so no number of them holds a window for longer than one. */
@@ -63,16 +89,16 @@ final class Lease {
 
     /** Its length, unless the source's requests have been refused. */
     long millis(long window) {
-        return declaredMillis == 0 ? longMillis() : shortMillis(window);
+        return hasFailoverTime() ? shortMillis(window) : longMillis();
     }
 
     /** The same without any heads-up. */
     long millis() {
-        return declaredMillis == 0 ? longMillis() : source.stream.graceMillis() + bindingMillis();
+        return hasFailoverTime() ? source.stream.graceMillis() + bindingMillis() : longMillis();
     }
 
     int failoverMillis(long window) {
-        return declaredMillis == 0 ? Ingest.MOST_FAILOVER_MILLIS : Math.max(bindingMillis(), askedMillis(window));
+        return hasFailoverTime() ? Math.max(bindingMillis(), askedMillis(window)) : Ingest.MOST_FAILOVER_MILLIS;
     }
 
     /** Time to try any two members, for a source that has promised nothing, or could not keep its word. */
@@ -91,13 +117,19 @@ final class Lease {
     }
 
     private long dueMillis(long window, long progress) {
-        return Math.min(progress, Windows.endMillis(window)) + source.spans.expectedMillis();
+        return Math.min(progress, Windows.endMillis(window)) + spanMillis();
     }
 
     /** The lease must last until a heads-up can have come, by a clock that may be slow by half a grace. */
     private long leastStartMillis(long window, long progress) {
         long slowMillis = Math.min(source.budget.lagMillis(), source.stream.graceMillis() / 2);
         return dueMillis(window, progress) + slowMillis + HEADS_UP_MILLIS - millis();
+    }
+
+    /** Since when it has owed a batch for a window. */
+    long owedSinceAt(long window, long nowMillis) {
+        long dueAt = availability.nowAt() - nowMillis + dueMillis(window, source.progress(window));
+        return source.budget.isSpent() ? dueAt : Math.max(dueAt, renewedAt);
     }
 
     Remainder remainder(long window, long nowMillis) {
@@ -111,11 +143,8 @@ final class Lease {
 
         long signAt = heldRequests > 0 ? now : renewedAt;
         long silentMillis = throughAt - Math.max(shortStartAt, signAt);
-        // No node can have lost a batch that is not due.
-        if (nowMillis - progress < source.spans.habitualPauseMillis())
-            return new Remainder(grace - silentMillis, Rule.GRACE);
         long shortMillis = shortMillis(window);
-        if (declaredMillis > 0 && !mayHaveBeenKeptOut(progress, nowMillis))
+        if (hasFailoverTime() && !mayHaveBeenKeptOut(progress, nowMillis))
             return new Remainder(shortMillis - silentMillis, shortMillis > grace + 1 ? Rule.FAILOVER : Rule.GRACE);
         long absentMillis = availability.soundMillis(Math.max(startAt, signAt), throughAt);
         return new Remainder(Math.max(shortMillis - silentMillis, longMillis() - absentMillis), Rule.FAILOVER_GRACE);
@@ -137,6 +166,14 @@ final class Lease {
     }
 
     private int bindingMillis() {
-        return availability.nowAt() < formerBindsUntilAt ? Math.max(formerMillis, declaredMillis) : declaredMillis;
+        return Math.max(declared.failoverMillis(), formerBinds() ? former.failoverMillis() : 0);
+    }
+
+    private int bindingSpanMillis() {
+        return Math.max(declared.spanMillis(), formerBinds() ? former.spanMillis() : 0);
+    }
+
+    private boolean formerBinds() {
+        return availability.nowAt() < formerBindsUntilAt;
     }
 }

@@ -1,9 +1,12 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.closing.Tally.Ending;
+import dev.braid.ingest.closing.Tally.Silence;
 import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +26,9 @@ public final class OutageDetector {
     /** Shards that wait for one window look at about the same moments, and one count serves them all. */
     private static final long SAME_LOOK_MILLIS = 10;
 
+    /** TCP's and senders' timers don't grow with a stream's grace, so no longer one makes a cut harder to tell. */
+    private static final long MOST_GRACE_MILLIS = 500;
+
     private record Count(long window, long at, Tally tally) {}
 
     /** The detectors of the trio's other shards at this node, each on its own loop. */
@@ -35,12 +41,20 @@ public final class OutageDetector {
     private final Roster roster;
     private final Availability availability;
     private final BooleanSupplier indexIsFull;
+    private final BiPredicate<String, Long> hasMoved;
     private final Siblings siblings;
     private final Polls polls;
     private @Nullable Count last;
+    private Tally ofTheTrio = new Tally();
     private long surveyedAt = ReadThrough.NEVER, askedPastAt = ReadThrough.NEVER;
 
-    public OutageDetector(Roster roster, Polls polls, BooleanSupplier indexIsFull, Siblings siblings) {
+    public OutageDetector(
+            Roster roster,
+            Polls polls,
+            BooleanSupplier indexIsFull,
+            BiPredicate<String, Long> hasMoved,
+            Siblings siblings) {
+        this.hasMoved = hasMoved;
         this.polls = polls;
         this.siblings = siblings;
         this.roster = roster;
@@ -53,19 +67,16 @@ public final class OutageDetector {
         long at = availability.readThrough.at(), countedAt = availability.nowAt();
         long quietMillis = at - availability.readThrough.requestAt();
         surveyedAt = at;
-        var tally = new Tally();
-        tally.add(tally(window, at, nowMillis));
+        Tally own = tally(window, at, nowMillis);
         siblings.ask(sibling -> sibling.tally(window, at, nowMillis), others -> {
-            others.forEach(tally::add);
-            long queueMillis = tally.ofHalf(tally.delays, Long.MAX_VALUE);
-            long silenceMillis = tally.ofHalf(tally.silences, Long.MAX_VALUE);
-            // A dead source and one whose batch is a little late are no cut.
-            long briefMillis = Math.min(quietMillis, tally.ofHalf(tally.silences, Windows.LENGTH_MILLIS));
+            Tally tally = Tally.sum(own, others);
+            ofTheTrio = tally;
+            long queueMillis = tally.delayOfHalf();
             availability.measuredQueue(queueMillis == 0 ? 0 : queueMillis + availability.nowAt() - countedAt);
             // One whose window is not waiting doesn't look for itself, yet its sources may be backing off too.
-            if (silenceMillis > 0) {
+            if (tally.isHalf(_ -> true)) {
                 Consumer<OutageDetector> finding = shard -> {
-                    shard.judge(window, at, silenceMillis, quietMillis, briefMillis);
+                    shard.judge(window, at, tally, quietMillis);
                     if (tally.onlyPromptPeer instanceof NodeId third) shard.askPastQuietPeer(third, at);
                 };
                 finding.accept(this);
@@ -75,19 +86,35 @@ public final class OutageDetector {
         });
     }
 
-    /** Half of the sources have been silent for one time, and no request has come to this node for another. */
-    private void judge(long window, long at, long silenceMillis, long quietMillis, long briefMillis) {
+    /** If so, an outage may have begun by then, in which sources with longer spans or graces are not yet overdue. */
+    boolean isHalfUnheardSince(long at) {
+        return ofTheTrio.isHalfUnheardSince(at);
+    }
+
+    /** Half of the sources are overdue, and no request has come to this node for so long. */
+    private void judge(long window, long at, Tally tally, long quietMillis) {
         // A shard that is looking at an earlier window goes by its own count, which has those that have finished since.
         if (roster.awaitedCount() == 0 || (roster.judgedBefore() < window && at - surveyedAt <= SURVEY_MILLIS)) return;
-        var stream = roster.awaited().getFirst().stream;
-        long grace = stream.graceMillis(), cutMillis = Math.min(silenceMillis, quietMillis);
         // While requests still come here, a peer's queue or refusals are the likelier cause of a silence.
         boolean refusing = at - availability.refusedAt() < 2 * Availability.RETRY_AFTER_MILLIS;
-        // TCP may have given their requests up. A cut that began just after they had sent has lasted a batch longer.
-        if (silenceMillis > (refusing ? stream.failoverGraceMillis() / 2 : 2 * grace)
-                || cutMillis > grace - grace / 5
-                || (silenceMillis > 2 * grace / 5 && quietMillis > grace)) availability.shutOut(at - SURVEY_MILLIS, at);
-        else if (briefMillis > grace / 5) availability.doubt(at);
+        if (tally.isHalf(silence -> isCutOff(silence, quietMillis, refusing)))
+            availability.cutOff(at - SURVEY_MILLIS, at);
+        // A dead source and one whose batch is a little late are no cut.
+        else if (tally.isHalfOfTheRest(
+                silence -> silence.millis() > Windows.LENGTH_MILLIS,
+                silence -> Math.min(silence.millis(), quietMillis) > graceOf(silence) / 5)) availability.doubt(at);
+    }
+
+    /** Whether TCP may have given its request up. A cut that began just after it had sent has lasted a batch longer. */
+    private static boolean isCutOff(Silence silence, long quietMillis, boolean refusing) {
+        long grace = graceOf(silence), millis = silence.millis();
+        return millis > (refusing ? silence.stream().failoverGraceMillis() / 2 : 2 * grace)
+                || Math.min(millis, quietMillis) > grace - grace / 5
+                || (millis > 2 * grace / 5 && quietMillis > grace);
+    }
+
+    private static long graceOf(Silence silence) {
+        return Math.min(silence.stream().graceMillis(), MOST_GRACE_MILLIS);
     }
 
     /** Sources that use a peer which is cut off from this member alone look like an outage. The third member hears them. */
@@ -109,27 +136,37 @@ public final class OutageDetector {
         tally.onlyPromptPeer = polls.onlyPromptPeer();
         for (Source source : roster.awaited()) {
             if (!source.isRunning()) {
-                tally.addFinished(source);
+                tally.endings.add(endingOf(source));
                 continue;
             }
-            long silenceMillis = source.overdueMillis(at);
-            if (silenceMillis > 0) tally.addOverdue(source);
-            if (silenceMillis > 0 && isGone(source, at)) continue;
+            long overdueMillis = source.overdueMillis(at);
+            if (overdueMillis > 0 && isGone(source, at)) continue;
             tally.running++;
             if (source.newestUntil > admittedUntil) continue;
+            if (source.lease.heldRequests == 0) tally.heardAts.add(source.heardAt);
+            if (overdueMillis > 0 && at - source.heardAt > source.pauseMillis())
+                tally.silences.add(new Silence(
+                        overdueMillis, source.stream, source.heardAt, source.newestUntil, source.lease.spanMillis()));
             long delayMillis = delayMillis(source, nowMillis);
-            if (silenceMillis > 0) tally.silences.add(silenceMillis);
             if (delayMillis > 0) tally.delays.add(delayMillis);
         }
-        roster.finishedSince(window).forEach(tally::addFinished);
+        for (Source source : roster.finishedSince(window)) tally.endings.add(endingOf(source));
         last = new Count(window, at, tally);
         return tally;
     }
 
+    private Ending endingOf(Source source) {
+        return new Ending(
+                source.heardAt,
+                source.firstFrom,
+                source.stopsUntil,
+                hasMoved.test(source.id.name(), source.stopsUntil));
+    }
+
     /** If it is heard often, most of a long delay is a backlog that has yet to be sent, and says nothing of any queue. */
     private long delayMillis(Source source, long nowMillis) {
-        long lateMillis = nowMillis - source.newestUntil - source.spans.expectedMillis();
-        if (lateMillis <= 0 || source.spans.habitualPauseMillis() > 0) return 0;
+        long lateMillis = nowMillis - source.newestUntil - source.pauseMillis();
+        if (lateMillis <= 0) return 0;
         long usualLagMillis = Math.clamp(source.budget.leastLagMillis, 0, source.stream.graceMillis());
         long turnMillis = Math.max(0, availability.nowAt() - source.heardAt);
         return Math.min(

@@ -1,7 +1,7 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.ingest.Ingest;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
@@ -28,7 +28,8 @@ public final class Polls {
         void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches, boolean evenIfCopied);
     }
 
-    private static final long UNMET = Long.MAX_VALUE / 2;
+    /** The remainder of a lease that too few nodes have answered about. */
+    static final long UNMET = Long.MAX_VALUE / 2;
 
     private record Question(long window, List<Source> sources, long askedAt) {}
 
@@ -77,11 +78,10 @@ public final class Polls {
         for (int left = in.bounded(in.remaining()); left > 0; left--) {
             SourceId id = SourceId.read(in);
             reaches.put(id, in.varint());
-            int declaredMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+            Declaration declared = Declaration.read(in);
             if (!wantsLeases) continue;
-            // Declarations are not stored, so a member that has restarted may have missed this one.
             Source source = roster.findOrImagine(id);
-            if (source.triedAt == ReadThrough.NEVER && declaredMillis > 0) source.lease.declare(declaredMillis);
+            source.lease.recall(declared);
             sources.add(source);
         }
         if (!wantsLeases) {
@@ -203,7 +203,7 @@ public final class Polls {
         WireWriter out = peer.send(Item.POLL).bool(wantsLeases).varint(window).varint(sources.size());
         for (Source source : sources) {
             source.id.write(out);
-            out.varint(source.reach(window)).varint(source.lease.declaredMillis);
+            source.lease.declared.write(out.varint(source.reach(window)));
         }
     }
 }

@@ -1,8 +1,8 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.HeadsUp;
-import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.Stub;
 import dev.braid.ingest.link.Item;
@@ -10,10 +10,14 @@ import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
+import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +43,26 @@ public final class RequestWitness {
     /**
      * Follows a request from just before its batch is stored.
      *
-     * @param failoverMillis what the request declares, or 0
      * @param forwarded null if the source sent it to this member
      * @return what to call with the outcome, in place of {@code reply}
      */
     public Consumer<SaveOutcome> follow(
             String stream,
             Batch batch,
-            int failoverMillis,
+            Declaration declaration,
             @Nullable Forwarded forwarded,
             Consumer<SaveOutcome> reply) {
         var id = new SourceId(stream, batch.source());
-        if (batch.oneOff() != null || !roster.hasRoomFor(id)) return reply;
+        if (batch.oneOff() != null || !roster.keeps(id)) return reply;
         Source source = roster.source(id);
         long now = availability.nowAt();
         if (batch.until() >= source.newestUntil)
-            declare(source, failoverMillis > 0 ? failoverMillis : source.stream.failoverMillis(), forwarded != null);
+            declare(
+                    source,
+                    declaration.failoverMillis() > 0
+                            ? declaration
+                            : new Declaration(source.stream.failoverMillis(), declaration.spanMillis()),
+                    forwarded != null);
         source.heardAt = Math.max(source.heardAt, now);
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
         long arrivedAt = now - availability.lagMillis();
@@ -62,6 +70,7 @@ public final class RequestWitness {
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())
                 && !source.mayHoldUpNext(batch.until(), sentMillis)) return reply;
         source.lease.heldRequests++;
+        source.lease.heldBatch = batch;
         boolean isNew = batch.until() > source.newestUntil;
         return outcome -> {
             answered(source, outcome, arrivedAt - forwardingMillis, isNew);
@@ -71,7 +80,7 @@ public final class RequestWitness {
 
     /** Says whether that is news to this member. */
     public boolean hear(HeadsUp headsUp) {
-        if (!roster.hasRoomFor(headsUp.source())) return false;
+        if (!roster.keeps(headsUp.source())) return false;
         long until = Math.min(headsUp.until(), peers.siteMillis() + HeadsUp.MOST_AHEAD_MILLIS);
         return roster.source(headsUp.source()).lease.extend(until, headsUp.failoverMillis(), roster.openMillis());
     }
@@ -79,7 +88,7 @@ public final class RequestWitness {
     /** The gateway has refused a source's request unparsed. Returns whether that may have been a live one. */
     public boolean refused(SourceId id) {
         Source source = roster.find(id);
-        boolean mayBeLive = source == null || source.awaited;
+        boolean mayBeLive = source == null ? !id.isCarrier() : source.awaited;
         if (mayBeLive) availability.refused();
         if (source != null) {
             refused(source);
@@ -112,7 +121,7 @@ public final class RequestWitness {
         long now = peers.siteMillis();
         return 2
                         * roster.awaited().stream()
-                                .filter(source -> source.isCurrent(now - source.spans.expectedMillis()))
+                                .filter(source -> source.isCurrent(now - source.lease.spanMillis()))
                                 .count()
                 > roster.awaitedCount();
     }
@@ -125,29 +134,42 @@ public final class RequestWitness {
 
     /** A source has hung up before its request was parsed, so it is alive. */
     public void brokenOff(SourceId id) {
+        showedLife(id);
+    }
+
+    private void showedLife(SourceId id) {
         if (roster.find(id) instanceof Source source) {
             source.heardAt = Math.max(source.heardAt, availability.nowAt());
             source.lease.renew();
         }
     }
 
-    /** Notes how often a source sent at the shard that it comes from, here and at the peers. */
-    public void inheritSpan(SourceId id, int spanMillis) {
-        if (roster.hasRoomFor(id)) roster.source(id).spans.inherit(spanMillis);
-        for (TrioPeer peer : peers) id.write(peer.send(Item.SPAN).varint(spanMillis));
+    /** Tells the peers which of these sources may be waiting for this member, so that a slow disk doesn't pass for their silence. */
+    void tellOfHeldRequests(List<Source> sources) {
+        if (availability.wasStoppedLately()) return;
+        for (Source source : sources) {
+            if (!(source.lease.heldBatch instanceof Batch batch)) continue;
+            Digest key = Label.batchKey(batch.digest(), Digest.of(source.id.stream()));
+            for (TrioPeer peer : peers)
+                if (peer.isPrompt())
+                    source.id.write(peer.send(Item.HOLDING)
+                            .varint(Windows.of(batch.from()))
+                            .digest(key));
+        }
     }
 
-    public void receiveSpan(WireReader in) {
-        long spanMillis = in.varint();
+    /** A source that has had the batch's receipt from another member is not waiting. */
+    public void receiveHolding(WireReader in, Store store) {
+        boolean hadItsReceipt = store.find(in.varint(), in.digest()) instanceof Entry held && held.isSavedOnTime();
         SourceId id = SourceId.read(in);
-        if (roster.hasRoomFor(id)) roster.source(id).spans.inherit(spanMillis);
+        if (!hadItsReceipt) showedLife(id);
     }
 
     public void receiveSource(WireReader in) {
         SourceId id = SourceId.read(in);
-        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+        Declaration declaration = Declaration.read(in);
         boolean forwarded = in.bool();
-        if (roster.hasRoomFor(id)) noteDeclaration(roster.source(id).lease, failoverMillis, forwarded);
+        if (roster.keeps(id)) noteDeclaration(roster.source(id).lease, declaration, forwarded);
     }
 
     /** A member that was cut off may answer a request whose batch has long had its receipt from another. */
@@ -161,29 +183,29 @@ public final class RequestWitness {
         else excuse(source, heldMillis);
     }
 
-    private void declare(Source source, int failoverMillis, boolean forwarded) {
+    private void declare(Source source, Declaration declaration, boolean forwarded) {
         Lease lease = source.lease;
-        boolean changed = failoverMillis != lease.declaredMillis || forwarded != lease.isForwarded;
-        if (changed) noteDeclaration(lease, failoverMillis, forwarded);
+        boolean changed = !declaration.equals(lease.declared) || forwarded != lease.isForwarded;
+        noteDeclaration(lease, declaration, forwarded);
         for (TrioPeer peer : peers) {
             int session = peerWatch.session(peer.slot());
             if (!changed && lease.sharedInSession[peer.slot()] == session) continue;
             lease.sharedInSession[peer.slot()] = session;
             WireWriter out = peer.send(Item.SOURCE);
             source.id.write(out);
-            out.varint(failoverMillis).bool(forwarded);
+            declaration.write(out).bool(forwarded);
         }
     }
 
-    private void noteDeclaration(Lease lease, int failoverMillis, boolean forwarded) {
-        lease.declare(failoverMillis);
+    private void noteDeclaration(Lease lease, Declaration declaration, boolean forwarded) {
+        lease.declare(declaration);
         if (lease.isForwarded) lease.forwardedAt = availability.nowAt();
         lease.isForwarded = forwarded;
     }
 
     private void answered(Source source, SaveOutcome outcome, long sentAt, boolean isNew) {
         long now = availability.nowAt(), heldMillis = now - sentAt, grace = source.stream.graceMillis();
-        source.lease.heldRequests--;
+        if (--source.lease.heldRequests == 0) source.lease.heldBatch = null;
         source.heardAt = Math.max(source.heardAt, now);
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
             refused(source);
@@ -191,7 +213,7 @@ public final class RequestWitness {
             return;
         }
         // A stray resend of its newest batch, which is answered at once, says nothing about the next.
-        if (heldMillis <= grace / 5 && now - source.triedAt > grace + source.lease.declaredMillis) return;
+        if (heldMillis <= grace / 5 && now - source.triedAt > grace + source.lease.declared.failoverMillis()) return;
         source.lease.renew();
         if (source.awaited && peers.siteMillis() - source.newestUntil > grace / 2 && !availability.wasStoppedLately()) {
             // Its next batch may have been waiting for this receipt, and the peers must know that if this member fails.

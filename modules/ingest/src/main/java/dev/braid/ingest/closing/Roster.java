@@ -90,7 +90,13 @@ public final class Roster {
     public boolean hasRoomFor(SourceId id) {
         return (sources.size() < heapShare.of(MAX_SOURCES) && nameBytes < heapShare.of(MAX_NAME_BYTES))
                 || sources.containsKey(id)
-                || id.equals(SourceId.VOTES);
+                || id.equals(SourceId.VOTES)
+                || id.isCarrier();
+    }
+
+    /** Whether it has, or may begin, a record of a source. */
+    boolean keeps(SourceId id) {
+        return !id.isCarrier() && hasRoomFor(id);
     }
 
     public long heapBytes() {
@@ -113,12 +119,6 @@ public final class Roster {
                 && until < arrivalMillis(nowMillis) - definition(id).graceMillis();
     }
 
-    /** The span of a source's batch after one of this span, as far as a window waits for that. 0 if it is too new to tell. */
-    public long knownSpanMillis(SourceId id, long lastSpanMillis) {
-        if (!(sources.get(id) instanceof Source source) || source.spans.isGuessed()) return 0;
-        return Math.clamp(lastSpanMillis, source.spans.expectedMillis(), Windows.LENGTH_MILLIS);
-    }
-
     long judgedBefore() {
         return ledger.judgedBefore();
     }
@@ -129,10 +129,7 @@ public final class Roster {
 
     /** Whether it knows nothing of the source of a stored batch, although that was to go on sending. */
     public boolean hasForgotten(Label held) {
-        return !held.last()
-                && !held.source().isOneOff()
-                && newestUntil(held.source()) == 0
-                && hasRoomFor(held.source());
+        return !held.last() && !held.source().isOneOff() && newestUntil(held.source()) == 0 && keeps(held.source());
     }
 
     /** The end of the source's newest batch, or 0 if it has sent none lately. */
@@ -159,6 +156,7 @@ public final class Roster {
 
     /** Notes a batch that this member took from its source, and returns the label to store it under. */
     public Label take(Label batch, long nowMillis) {
+        if (batch.source().isCarrier()) return unawaited(batch, batch.source());
         Source source = source(batch.source());
         boolean isNew = source.newestUntil == 0 || batch.until() > source.stopsUntil;
         boolean isCurrent = batch.until() >= arrivalMillis(nowMillis) - source.stream.graceMillis();
@@ -168,6 +166,7 @@ public final class Roster {
 
     /** Notes a batch that a peer has just taken, or one fetched later, and returns the label to store it under. */
     public Label copy(Label batch, int taker, long nowMillis) {
+        if (batch.source().isCarrier()) return unawaited(batch, batch.source());
         Source source = source(batch.source());
         long awaitedFrom = batch.marks().awaitedFrom();
         // A taker that has restarted may have taken it for a new source's first.
@@ -307,7 +306,7 @@ public final class Roster {
         lastAbsent = List.of();
     }
 
-    /** Stops awaiting the sources given up on in a window, unless they are back already. */
+    /** Stops awaiting the sources given up on in a window, unless they have been at the present since, as after a restart. */
     private void gaveUp(long window, List<SourceId> missing, long nowMillis) {
         for (SourceId id : missing) {
             Source source = sources.get(id);
@@ -315,10 +314,9 @@ public final class Roster {
             boolean isBack = source.newestUntil >= Windows.endMillis(window);
             if (isBack && source.awaitedFromWindow > window) continue;
             source.wasGivenUpOn = true;
-            if (isBack && source.isCurrent(nowMillis)) {
+            if (isBack && (source.promptUntil >= Windows.endMillis(window) || source.isCurrent(nowMillis))) {
                 source.awaitedFromWindow = window + 1;
-                source.since = Math.max(source.since, source.coverage.latestStart());
-                source.lease.renew();
+                source.since = Math.max(source.since, source.coverage.nextStart(Windows.endMillis(window)));
             } else lapse(source, window);
         }
     }
@@ -483,8 +481,6 @@ public final class Roster {
     }
 
     private Label hear(Source source, Label batch, int taker, boolean joins, long nowMillis) {
-        long open = ledger.closedBefore();
-        long countsFrom = ledger.countsFrom();
         if (batch.until() > source.stopsUntil) {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
@@ -514,7 +510,7 @@ public final class Roster {
         // A slow clock's taker may have restarted and taken it for new, or put its lag down to a queue.
         boolean mayJoin = !source.budget.isSpent() || source.isCurrent(nowMillis);
         if (joins && mayJoin && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
-        if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
+        if (!source.awaited) return unawaited(batch, source.id);
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
         // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
         long from = taker == SELF ? Marks.NEVER : batch.marks().awaitedFrom();
@@ -522,9 +518,13 @@ public final class Roster {
             from = Math.max(from, ledger.judgedBefore());
         source.markedFromWindow = Math.max(
                 source.markedFromWindow, taker == SELF ? from : batch.marks().awaitedFrom());
-        var marks = new Marks(countsFrom, open, from);
+        var marks = new Marks(ledger.countsFrom(), ledger.closedBefore(), from);
         if (!marks.equals(awaitedMarks)) awaitedMarks = marks;
         return batch.with(source.id, awaitedMarks);
+    }
+
+    private Label unawaited(Label batch, SourceId id) {
+        return batch.with(id, new Marks(ledger.countsFrom(), ledger.closedBefore(), Marks.NEVER));
     }
 
     private void noteNewest(Source source, Label batch, int taker, long nowMillis) {
@@ -537,9 +537,14 @@ public final class Roster {
         }
         if (taker != UNKNOWN) source.budget.measure(lagMillis);
         source.newestUntil = batch.until();
-        source.spans.add(batch.from(), batch.until(), prompt);
+        if (source.firstUntil == 0) source.firstUntil = batch.until();
+        if (prompt) {
+            source.promptUntil = batch.until();
+            source.habits.paused(batch.until() - batch.from() > Windows.LENGTH_MILLIS + source.stream.graceMillis());
+        }
         source.sendsHere = taker == SELF;
         source.isComingOver = comesOver(batch);
+        source.hasComeOver |= source.isComingOver;
     }
 
     /** Renews a source's lease, if a batch shows it to be at work on what it owes. */
@@ -547,12 +552,12 @@ public final class Roster {
         long window = ledger.judgedBefore(), progress = source.progress(window), grace = source.stream.graceMillis();
         long gapMillis = batch.from() - progress;
         if (progress > before) {
-            if (isLive) source.budget.advance(before, progress, nowMillis);
+            if (isLive) source.budget.advance(before, progress, batch.until() - batch.from(), nowMillis);
             source.lease.renew();
         } else if (isLive && availability.queueMillis() > grace / 5) {
             // The batch that is owed may be timing out in one queue after another, while later ones get through.
             source.lease.renew();
-        } else if (isLive && gapMillis > 0 && gapMillis <= grace + source.spans.expectedMillis()) {
+        } else if (isLive && gapMillis > 0 && gapMillis <= grace + source.lease.spanMillis()) {
             // TCP has probably yet to send the one before it again. That may never come, so each gap counts once.
             if (source.overtakenMillis != progress) source.lease.renew();
             source.overtakenMillis = progress;
@@ -568,7 +573,7 @@ public final class Roster {
         if (source.triedAt == ReadThrough.NEVER) return false;
         long silentMillis = availability.uptimeMillisSince(source.triedAt);
         long behindMillis = nowMillis - source.progress(ledger.judgedBefore()) - silentMillis;
-        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.spans.longestMillis(), behindMillis));
+        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.lease.spanMillis(), behindMillis));
         return silentMillis <= pauseMillis + source.stream.graceMillis();
     }
 

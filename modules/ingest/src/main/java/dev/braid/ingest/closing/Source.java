@@ -9,15 +9,26 @@ import dev.braid.wire.Windows;
 final class Source {
     static final long UNENDING = Long.MAX_VALUE;
 
+    /** A run is new until its batches have covered so long. */
+    static final long NEW_MILLIS = 2000;
+
+    /** What a batch may take on its way, from a source that uses all of a long grace. */
+    private static final long TRANSIT_MILLIS = 100;
+
     final SourceId id;
     final CoveredTime coverage = new CoveredTime();
-    final Spans spans = new Spans();
     final Habits habits = new Habits();
     final Lease lease;
     final Budget budget;
     StreamDefinition stream;
 
     long newestUntil;
+
+    /** Where the first batch that this member knows of ends. */
+    long firstUntil;
+
+    /** Where the newest batch ends that came within a grace. */
+    long promptUntil;
 
     /** Where the earliest batch of its present run begins. */
     long firstFrom = Long.MAX_VALUE;
@@ -42,6 +53,9 @@ final class Source {
 
     /** Whether its newest batch is a placeholder, so that it may still be waiting for its old trio's receipt. */
     boolean isComingOver;
+
+    /** Whether it began at another shard. */
+    boolean hasComeOver;
 
     boolean awaited;
     boolean wasGivenUpOn;
@@ -88,7 +102,7 @@ final class Source {
      * flight, it then can't send that until it has this receipt.
      */
     boolean mayHoldUpNext(long until, long nowMillis) {
-        return until <= since && nowMillis <= newestUntil + spans.expectedMillis() + lease.declaredMillis;
+        return until <= since && nowMillis <= newestUntil + lease.spanMillis() + lease.declared.failoverMillis();
     }
 
     boolean hasSentOnly(long from, long until) {
@@ -97,8 +111,11 @@ final class Source {
 
     /** Whether an old batch may make it awaited, which any but a new source has to earn by catching up. */
     boolean mayBeAnnounced() {
-        boolean hasJustBegun = newestUntil - Math.max(firstFrom, spans.firstUntil()) < Spans.NEW_MILLIS;
-        return hasJustBegun && !awaited && !wasGivenUpOn && !budget.isSpent() && isRunning();
+        return hasJustBegun() && !awaited && !wasGivenUpOn && !budget.isSpent() && isRunning();
+    }
+
+    boolean hasJustBegun() {
+        return newestUntil - Math.max(firstFrom, firstUntil) < NEW_MILLIS;
     }
 
     boolean isRunning() {
@@ -118,8 +135,14 @@ final class Source {
         return newestUntil >= nowMillis - stream.graceMillis();
     }
 
-    /** How much longer than usual it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
+    /** How much longer than its span it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
     long overdueMillis(long at) {
-        return isRunning() && lease.heldRequests == 0 ? at - heardAt - spans.expectedMillis() : 0;
+        return isRunning() && lease.heldRequests == 0 ? at - heardAt - lease.spanMillis() : 0;
+    }
+
+    /** The longest time between two batches that it and its stream allow. */
+    long pauseMillis() {
+        long grace = stream.graceMillis();
+        return grace > Windows.LENGTH_MILLIS ? grace + TRANSIT_MILLIS : lease.spanMillis();
     }
 }

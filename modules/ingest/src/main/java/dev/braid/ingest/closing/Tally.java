@@ -1,13 +1,27 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.wire.Windows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided. */
 public final class Tally {
-    /** How much longer than usual running sources have sent nothing, and how much later than usual their next batches are, if at all. */
-    final LongArrayList silences = new LongArrayList(), delays = new LongArrayList();
+    /** A running source that has sent nothing for so much longer than its span. */
+    record Silence(long millis, StreamDefinition stream, long heardAt, long untilMillis, int spanMillis) {}
+
+    /** A source that has sent its last batch, or gone to another shard. */
+    record Ending(long heardAt, long fromMillis, long untilMillis, boolean isAMove) {}
+
+    final List<Silence> silences = new ArrayList<>();
+    final List<Ending> endings = new ArrayList<>();
+
+    /** When running sources were last heard, and how overdue their next batches are, if at all. */
+    final LongArrayList heardAts = new LongArrayList(), delays = new LongArrayList();
 
     int running;
 
@@ -15,54 +29,67 @@ public final class Tally {
     @Nullable
     NodeId onlyPromptPeer;
 
-    private int finished;
-    private long finishedAt = ReadThrough.NEVER;
+    private int witnesses;
 
-    /** A source that finished before then shows nothing about the last one to fall silent. */
-    private long outlastedAt = ReadThrough.NEVER;
-
-    /** The same by a clear margin, for the last two. */
-    private long lastExplainedAt = ReadThrough.NEVER, nextToLastExplainedAt = ReadThrough.NEVER;
-
-    void addFinished(Source source) {
-        finished++;
-        finishedAt = Math.max(finishedAt, source.heardAt);
+    static Tally sum(Tally own, List<Tally> others) {
+        var sum = new Tally();
+        sum.add(own);
+        others.forEach(sum::add);
+        sum.countWitnesses();
+        return sum;
     }
 
-    void addOverdue(Source source) {
-        long spanMillis = source.spans.expectedMillis();
-        outlastedAt = Math.max(outlastedAt, source.heardAt + spanMillis / 2);
-        explainedAt(source.heardAt + spanMillis + source.stream.graceMillis() / 5);
+    boolean isHalf(Predicate<Silence> test) {
+        return isHalfOfTheRest(_ -> false, test);
     }
 
-    void add(Tally other) {
+    /** Whether half of the sources have such a silence, once those with some others are set aside. */
+    boolean isHalfOfTheRest(Predicate<Silence> aside, Predicate<Silence> test) {
+        long half = half(silences.stream().filter(aside).count());
+        return half > 0 && silences.stream().filter(aside.negate().and(test)).count() >= half;
+    }
+
+    boolean isHalfUnheardSince(long at) {
+        return half(0) > 0
+                && heardAts.longStream().filter(heardAt -> heardAt < at).count() >= half(0);
+    }
+
+    /** The delay that half of the sources reach. */
+    long delayOfHalf() {
+        if (half(0) == 0 || half(0) > delays.size()) return 0;
+        delays.unstableSort(null);
+        return delays.getLong((int) (delays.size() - half(0)));
+    }
+
+    private long half(long setAside) {
+        return (running - setAside + witnesses + 1) / 2;
+    }
+
+    private void add(Tally other) {
         silences.addAll(other.silences);
+        endings.addAll(other.endings);
+        heardAts.addAll(other.heardAts);
         delays.addAll(other.delays);
         if (onlyPromptPeer == null) onlyPromptPeer = other.onlyPromptPeer;
         running += other.running;
-        finished += other.finished;
-        finishedAt = Math.max(finishedAt, other.finishedAt);
-        outlastedAt = Math.max(outlastedAt, other.outlastedAt);
-        explainedAt(other.lastExplainedAt);
-        explainedAt(other.nextToLastExplainedAt);
+    }
+
+    private void countWitnesses() {
+        Silence last = null;
+        for (Silence each : silences) if (last == null || each.heardAt > last.heardAt) last = each;
+        for (Ending ending : endings) if (last == null || countsBeside(last, ending)) witnesses++;
     }
 
     /**
-     * The value that half of the sources reach, of those that don't exceed another. Those that have finished show that the site could be reached, except about sources that
-     * fell silent as they finished, or later. A single one of those has died, if they outlasted it.
+     * Whether a source that has ended is one of those of which the silent ones may be half. It is if it has covered the window that they
+     * lack. But any number of short jobs may come and go during an outage, and a source that has moved may be cut off at its new shard.
      */
-    long ofHalf(LongArrayList values, long most) {
-        int witnesses = finishedAt < Math.max(outlastedAt, nextToLastExplainedAt) ? 0 : finished;
-        int count = 0;
-        for (int i = 0; i < values.size(); i++) if (values.getLong(i) <= most) count++;
-        int half = (running - (values.size() - count) + witnesses + 1) / 2;
-        if (half == 0 || half > count) return 0;
-        values.unstableSort(null);
-        return values.getLong(count - half);
-    }
-
-    private void explainedAt(long at) {
-        nextToLastExplainedAt = Math.max(nextToLastExplainedAt, Math.min(lastExplainedAt, at));
-        lastExplainedAt = Math.max(lastExplainedAt, at);
+    private boolean countsBeside(Silence last, Ending ending) {
+        boolean isAlone = silences.size() == 1;
+        if (ending.isAMove)
+            return ending.heardAt - last.heardAt
+                    >= (isAlone ? last.spanMillis / 2 : last.spanMillis + last.stream.graceMillis() / 5);
+        return ending.untilMillis > Windows.startMillis(Windows.of(last.untilMillis))
+                && (isAlone || ending.fromMillis + Source.NEW_MILLIS <= last.untilMillis);
     }
 }

@@ -26,14 +26,14 @@ public enum Item {
     LEASES(false),
     /** How far the sender has judged, and whether the last of those windows is plain. */
     JUDGED(false),
-    /** A source's declared failover time. */
+    /** A source's declaration. */
     SOURCE(false, Pace.WITH_THE_BLOCK),
     /** The sender has answered a source that is behind, and says how long it held the request. */
     SLOW_ANSWER(false, Pace.WITH_THE_BLOCK),
     /** A source's heads-up. */
     HEADS_UP(false, Pace.OVERTAKING),
-    /** The usual span of the batches of a source that comes from another shard. */
-    SPAN(false, Pace.WITH_THE_BLOCK),
+    /** The sender has yet to answer a source that a window waits for. */
+    HOLDING(false, Pace.OVERTAKING),
     /** An operator has said not to wait for silent sources. */
     RELEASE(false),
     /** Nothing but the status that every message begins with. */

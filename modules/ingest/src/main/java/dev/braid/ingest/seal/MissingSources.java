@@ -32,10 +32,13 @@ public final class MissingSources {
         long until = fromStart || labels.isEmpty()
                 ? Windows.startMillis(window)
                 : labels.getFirst().from();
+        // A source owes nothing between its last batch and its next run.
+        boolean hasStopped = false;
         for (Label label : labels) {
-            if (label.from() > until) return false;
-            until = label.last() ? Long.MAX_VALUE : Math.max(until, label.until());
+            if (label.from() > until && !hasStopped) return false;
+            until = Math.max(until, label.until());
+            hasStopped = label.last();
         }
-        return until >= Windows.endMillis(window);
+        return hasStopped || until >= Windows.endMillis(window);
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.ingest.store;
 
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.regex.Pattern;
 
 /** A source's name within its stream. */
 public record SourceId(String stream, String name) implements Comparable<SourceId> {
@@ -13,6 +14,9 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
     /** In a seal, stands for whichever sources had rows of its window on two disks that are gone. */
     public static final SourceId LOST = new SourceId("lost disks", "(lost disks)");
 
+    private static final Pattern CARRIER =
+            Pattern.compile("late-rows-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
     public static SourceId read(WireReader in) {
         return new SourceId(in.text(), in.text());
     }
@@ -20,6 +24,11 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
     /** All of a stream's one-offs come from one nameless source, which is never awaited. */
     public boolean isOneOff() {
         return name.isEmpty();
+    }
+
+    /** A carrier is a name that a sender makes up for a few batches of late rows. It is no source. */
+    public boolean isCarrier() {
+        return name.startsWith("late-rows-") && CARRIER.matcher(name).lookingAt();
     }
 
     public boolean countsIn(String streamName) {

@@ -9,6 +9,7 @@ import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.ScheduleLag;
+import dev.braid.wire.Windows;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -76,7 +77,7 @@ final class LoadLane {
         return clients.computeIfAbsent(
                 url,
                 _ -> settings.shared()
-                        ? new SharedClient(loop, URI.create(url), token)
+                        ? new SharedClient(loop, URI.create(url), token, spanMillis())
                         : new RequestClient(loop, URI.create(url), DESCRIPTORS));
     }
 
@@ -88,10 +89,17 @@ final class LoadLane {
         return head(source, "pending", "application/json", 0);
     }
 
+    /** The probes that declare a failover time declare this too. */
+    private int spanMillis() {
+        return (int) Math.min(settings.batchMs(), Windows.LENGTH_MILLIS);
+    }
+
     private NodeClient.Head head(PlannedSource source, String call, String type, int failoverMillis) {
-        String failover = failoverMillis == NodeClient.UNDECLARED ? "" : "\r\nBraid-Failover-Ms: " + failoverMillis;
+        String declared = failoverMillis == NodeClient.UNDECLARED
+                ? ""
+                : "\r\nBraid-Failover-Ms: " + failoverMillis + "\r\nBraid-Span-Ms: " + spanMillis();
         byte[] bytes = ("POST /v1/streams/" + source.stream() + "/" + call + " HTTP/1.1\r\nHost: "
-                        + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
+                        + source.site().name() + "\r\nAuthorization: Bearer " + token + declared + "\r\nContent-Type: "
                         + type + "\r\nContent-Length: ")
                 .getBytes(StandardCharsets.US_ASCII);
         return new NodeClient.Head(source.stream(), !type.endsWith("json"), failoverMillis, bytes);

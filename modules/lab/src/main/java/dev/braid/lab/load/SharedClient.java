@@ -40,10 +40,12 @@ final class SharedClient implements NodeClient {
     private final EventLoop loop;
     private final URI node;
     private final String token;
+    private final int spanMillis;
     private final Map<Way, Connection> byWay = new HashMap<>();
     private long endedMillis;
 
-    SharedClient(EventLoop loop, URI node, String token) {
+    SharedClient(EventLoop loop, URI node, String token, int spanMillis) {
+        this.spanMillis = spanMillis;
         this.loop = loop;
         this.node = node;
         this.token = token;
@@ -84,9 +86,11 @@ final class SharedClient implements NodeClient {
 
         Connection(Way way) {
             this.way = way;
+            var headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + token);
+            if (way.declares) headers.set("Braid-Span-Ms", spanMillis);
             var handshake = WebSocketClientProtocolConfig.newBuilder()
                     .webSocketUri("ws://" + node.getAuthority() + "/v1/streams/" + way.stream + "/batches")
-                    .customHeaders(new DefaultHttpHeaders().set("Authorization", "Bearer " + token))
+                    .customHeaders(headers)
                     .generateOriginHeader(false)
                     .sendCloseFrame(null)
                     .maxFramePayloadLength(MOST_REPLY_BYTES)

@@ -123,7 +123,7 @@ public final class WaitCheck {
             // A member that holds the probe's request renews its lease.
             long heldMillis = heldUntilMillis.getAsLong();
             long sinceMillis = Math.max(
-                    Windows.endMillis(sealedBefore),
+                    Math.max(Windows.endMillis(sealedBefore), probe.dueMillis(sealedBefore) - stream.graceMillis() / 2),
                     isUndeclared ? heldMillis + RECONNECT_MILLIS : Math.max(heldMillis, doubtedMillis));
             if (world.millis() - sinceMillis > allowedMillis)
                 throw new Violation(

@@ -6,6 +6,7 @@ import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
@@ -40,7 +41,7 @@ public final class SimulatedSource {
 
     /** How a source looks for a node that answers. */
     public enum Manner {
-        /** Tries another node after 50 ms, with several batches under way. It declares 0, and sends heads-ups. */
+        /** Tries another node after 50 ms, with several batches under way. It declares 0 and its span, and sends heads-ups. */
         HEDGING,
         /** The same, but tries another node only after 700 ms. */
         LAZY,
@@ -86,6 +87,8 @@ public final class SimulatedSource {
 
     /** What it declares, or asks for in its heads-ups, or 0. */
     public final int failoverMillis;
+
+    public final Declaration declaration;
 
     public final List<SentBatch> batches = new ArrayList<>();
 
@@ -140,6 +143,10 @@ public final class SimulatedSource {
         // A batch of its own may be in the way of the one that a window needs.
         if (manner == Manner.NARROW) promisedMillis += (int) batchMillis;
         failoverMillis = manner == Manner.DECLARING || manner.sendsHeadsUps() ? promisedMillis : 0;
+        declaration = manner.sendsHeadsUps()
+                ? new Declaration(
+                        Ingest.LEAST_FAILOVER_MILLIS, (int) Math.min(batchMillis, Declaration.MOST_SPAN_MILLIS))
+                : new Declaration(failoverMillis, Declaration.MOST_SPAN_MILLIS);
         clockMillis = manner == Manner.SLOW_CLOCK ? -random.nextLong(600, 2500) / batchMillis * batchMillis : 0;
         if (manner == Manner.SLOW_CLOCK) pardons++;
     }
@@ -203,6 +210,15 @@ public final class SimulatedSource {
     /** When the node last gave a receipt that it had long kept this source waiting for, or 0. */
     public long heldUntilMillis(NodeId node) {
         return heldUntilMillis.getOrDefault(node, 0L);
+    }
+
+    /** When the batch that a window lacks was due, by the span that it declares. */
+    public long dueMillis(long window) {
+        long coveredUntil = Windows.startMillis(window);
+        for (SentBatch sent : batches)
+            if (sent.firstOfferedTo != null && sent.batch.until() < Windows.endMillis(window))
+                coveredUntil = sent.batch.until();
+        return coveredUntil + declaration.spanMillis();
     }
 
     /** Whether it has sent a heads-up for a window. */
@@ -356,8 +372,7 @@ public final class SimulatedSource {
         if (sent.firstOfferedTo == null) sent.firstOfferedTo = node;
         cluster.<SaveOutcome>call(
                 node,
-                (_, reply) -> cluster.clientLoops(node)
-                        .save(site.name(), sent.stream, sent.batch, manner.sendsHeadsUps() ? 1 : failoverMillis, reply),
+                (_, reply) -> cluster.clientLoops(node).save(site.name(), sent.stream, sent.batch, declaration, reply),
                 outcome -> settled.accept(sent.record(node, outcome)),
                 () -> settled.accept(false));
     }

@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.gateway.inlet.Inlets;
 import dev.braid.gateway.inlet.MailedInlet;
 import dev.braid.gateway.inlet.MovingConnections;
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
@@ -40,9 +41,9 @@ public final class SimulatedClientLoops {
     }
 
     /** A request has reached the machine. */
-    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, Declaration declaration, Consumer<SaveOutcome> reply) {
         if (readers.isEmpty()) {
-            ingest.save(site, stream, batch, failoverMillis, reply);
+            ingest.save(site, stream, batch, declaration, reply);
             return;
         }
         Reader reader = readers.get(Math.floorMod(batch.source().hashCode(), readers.size()));
@@ -50,7 +51,7 @@ public final class SimulatedClientLoops {
         Runnable arrived = isMoving ? moves.begin() : () -> {};
         reader.loop.schedule(isMoving ? loop.random().nextLong(LONGEST_MOVE_NANOS) : 0, () -> {
             reader.untakenNanos.add(reader.loop.nanos());
-            reader.inlet.save(site, stream, batch, failoverMillis, reply);
+            reader.inlet.save(site, stream, batch, declaration, reply);
             reader.inlet.whenTaken(reader.untakenNanos::remove);
             arrived.run();
         });
