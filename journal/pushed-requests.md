@@ -30,6 +30,33 @@ In those runs every open parcel had been saved, so the other branch rests on `Ka
 - A counter's three samples in one request all got the parcel's time, so `LATEST` gave the first. I had moved rows to the present as any pipe's are, and forgotten that a series is a key. Now each series keeps its order.
 - A NaN got 204, and the site then rejected its row. It is now a bad sample before it is packed.
 
+## What an answer means
+
+The agent answered 204 once a parcel had its receipts, whatever those said. A tester (a model) found two ways to get 204 for a sample that was never saved, and the manual had a third.
+
+| Option | Verdict |
+| --- | --- |
+| Pass each receipt's rejections to their requests | The first plan, and not enough. A receipt lists only its first rejections, and a batch has many senders' rows. After a kill there is no receipt at all: the next run learns only that the batch was saved. |
+| Have the site refuse `--columns` that are laxer than the stream's | It breaks senders that work today. |
+| **Check each row by the site's rules before it is packed** | Chosen. The agent asks for the stream's `NOT NULL` before it listens, and runs the node's own `RowRules`. |
+
+What a site still rejects is then whole batches, as expired or ahead, and a row's [place](input-order.md) leads from those to its request. Should a receipt reject only some rows even so, as after the stream was made anew, all of that batch count as not saved. That errs on the safe side.
+The log stores with each request how many rows were skipped, and every try is answered from it. It doesn't store why, since 250,000 texts would be most of the agent's heap.
+
+## A sample in two requests
+
+Prometheus stores a sample that has its own time once, but sends it after every scrape.
+
+| Option | Verdict |
+| --- | --- |
+| Let the site know it by its own time | A site would have to index every row, and a ping's row doesn't have its series. |
+| Drop what is no newer than its series' last | It drops an overtaken request's samples. |
+| A set of the last few million samples | A job that is scraped once a minute is forgotten beside a busy one. |
+| **Each series' last two samples, as hashes** | Chosen. Two, so that one overtaken repeat is known. |
+
+This is a bounded memory of keys, like the one that [failed for order](input-order.md). It differs in being stored with each parcel's outcome, in the same sync, and in holding 1.5 to 3 million series. Beyond those, or with a lost spool, a repeat counts again.
+The old number of a series was built on `String.hashCode`, which is the same for `Aa` and `BB`. That cost a millisecond then, and would now lose a sample, so the hash is new. It has the value and OTLP's nanoseconds too, so that only a true repeat is dropped.
+
 ## Bounds
 
 - 8 MiB of OTLP can be four million empty messages, each of which the library makes an object. So the fields are counted first, by the library's own descriptors.

@@ -23,7 +23,7 @@ saved = [0] * 8
 
 
 def send(sender):
-    body = template.replace(b"job-0", b"job-%c" % (97 + sender))
+    body = template.replace(b"job-", b"job%c" % (97 + sender))
     while True:
         saved[sender] += 2000 * (agent.post(snappy(body.replace(stamp(SOME_TIME), stamp(now())))) in (200, 204))
 

@@ -745,6 +745,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [agent-drops-values-of-added-column](agent-drops-values-of-added-column.md) ([script](../../checks/regressions/connectors/agent-drops-values-of-added-column.md))
 - agent-needs-its-own-name-to-resolve ([script](../../checks/regressions/senders/agent-needs-its-own-name-to-resolve.md))
 - [agent-stays-behind-on-narrow-link](agent-stays-behind-on-narrow-link.md) ([script](../../checks/regressions/senders/agent-stays-behind-on-narrow-link.md))
+- [blocked-routes-agent-ignores-sigterm](blocked-routes-agent-ignores-sigterm.md) ([script](../../checks/regressions/senders/blocked-routes-agent-ignores-sigterm.md))
+- [clock-step-locks-the-push-agent-out](clock-step-locks-the-push-agent-out.md) ([script](../../checks/regressions/connectors/clock-step-locks-the-push-agent-out.md))
 - [column-name-outside-ascii](column-name-outside-ascii.md)
 - [dead-replica-stops-expiry](dead-replica-stops-expiry.md) ([script](../../checks/regressions/tables/dead-replica-stops-expiry.md))
 - dotted-as-number-has-no-origin ([script](../../checks/regressions/senders/dotted-as-number-has-no-origin.md))
@@ -775,11 +777,13 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [kafka-woken-agent-ends-its-successor](kafka-woken-agent-ends-its-successor.md) ([script](../../checks/regressions/connectors/kafka-woken-agent-ends-its-successor.md))
 - [killed-fping-hides-next-run](killed-fping-hides-next-run.md)
 - [known-k22-cumulative-fping](known-k22-cumulative-fping.md)
+- [known-n10-expired-samples-get-204](known-n10-expired-samples-get-204.md)
 - [last-loss-of-a-report-counts-as-a-reply](last-loss-of-a-report-counts-as-a-reply.md)
 - [leftovers-are-late-with-exit-0](leftovers-are-late-with-exit-0.md) ([script](../../checks/regressions/senders/leftovers-are-late-with-exit-0.md))
 - [listener-error-strands-batch](listener-error-strands-batch.md) ([script](../../checks/regressions/senders/listener-error-strands-batch.md))
 - [many-routes-lose-their-order](many-routes-lose-their-order.md) ([script](../../checks/regressions/senders/many-routes-lose-their-order.md))
 - [named-site-leaves-a-spool-behind](named-site-leaves-a-spool-behind.md) ([script](../../checks/regressions/connectors/named-site-leaves-a-spool-behind.md))
+- [noexec-tmp-silences-remote-write](noexec-tmp-silences-remote-write.md) ([script](../../checks/regressions/connectors/noexec-tmp-silences-remote-write.md))
 - [number-kills-agent-on-pipe](number-kills-agent-on-pipe.md) ([script](../../checks/regressions/senders/number-kills-agent-on-pipe.md))
 - [old-rows-hold-up-live-ones](old-rows-hold-up-live-ones.md) ([script](../../checks/regressions/senders/old-rows-hold-up-live-ones.md))
 - [one-refusal-behind-proxy-ends-agent](one-refusal-behind-proxy-ends-agent.md) ([script](../../checks/regressions/senders/one-refusal-behind-proxy-ends-agent.md))
@@ -799,7 +803,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [probe-py-rounds-decimals](probe-py-rounds-decimals.md) ([script](../../checks/regressions/senders/probe-py-rounds-decimals.md))
 - [probe-that-changes-node-is-late](probe-that-changes-node-is-late.md) ([script](../../checks/regressions/late-rows/probe-that-changes-node-is-late.md))
 - prometheus-feeds-measurements ([script](../../checks/regressions/connectors/prometheus-feeds-measurements.md))
+- [prometheus-repeats-count-again](prometheus-repeats-count-again.md) ([script](../../checks/regressions/connectors/prometheus-repeats-count-again.md))
 - pushed-infinities-vanish ([script](../../checks/regressions/connectors/pushed-infinities-vanish.md))
+- [pushed-rows-are-rejected-after-204](pushed-rows-are-rejected-after-204.md) ([script](../../checks/regressions/connectors/pushed-rows-are-rejected-after-204.md))
 - pushed-rows-count-once ([script](../../checks/regressions/connectors/pushed-rows-count-once.md))
 - pushed-samples-lose-their-order ([script](../../checks/regressions/connectors/pushed-samples-lose-their-order.md))
 - [queries-shut-out-large-batch](queries-shut-out-large-batch.md) ([script](../../checks/regressions/isolation/queries-shut-out-large-batch.md))
@@ -808,6 +814,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [racing-loads-leave-both](racing-loads-leave-both.md) ([script](../../checks/regressions/tables/racing-loads-leave-both.md))
 - [refused-withdrawal-is-forgotten](refused-withdrawal-is-forgotten.md)
 - [region-filter-waits](region-filter-waits.md)
+- [repeated-request-hides-skipped-samples](repeated-request-hides-skipped-samples.md) ([script](../../checks/regressions/connectors/repeated-request-hides-skipped-samples.md))
 - [replay-forgets-routes-it-never-withdrew](replay-forgets-routes-it-never-withdrew.md)
 - [restarted-agent-repeats-a-whole-run](restarted-agent-repeats-a-whole-run.md)
 - [routes-agent-deaf-after-restart-in-outage](routes-agent-deaf-after-restart-in-outage.md) ([script](../../checks/regressions/senders/routes-agent-deaf-after-restart-in-outage.md))
@@ -826,6 +833,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [spool-abandoned-with-first-address](spool-abandoned-with-first-address.md)
 - [spool-follows-the-next-runs-site](spool-follows-the-next-runs-site.md) ([script](../../checks/regressions/senders/spool-follows-the-next-runs-site.md))
 - [spool-goes-to-another-site](spool-goes-to-another-site.md) ([script](../../checks/regressions/senders/spool-goes-to-another-site.md))
+- [stalled-senders-shut-the-agent](stalled-senders-shut-the-agent.md) ([script](../../checks/regressions/connectors/stalled-senders-shut-the-agent.md))
 - [standard-time-is-read-as-summer-time](standard-time-is-read-as-summer-time.md) ([script](../../checks/regressions/senders/standard-time-is-read-as-summer-time.md))
 - [stopped-pipeline-keeps-routes](stopped-pipeline-keeps-routes.md) ([script](../../checks/regressions/connectors/stopped-pipeline-keeps-routes.md))
 - [stopped-replay-withdraws-routes-for-good](stopped-replay-withdraws-routes-for-good.md) ([script](../../checks/regressions/senders/stopped-replay-withdraws-routes-for-good.md))

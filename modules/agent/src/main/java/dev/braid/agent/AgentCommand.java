@@ -211,7 +211,7 @@ public final class AgentCommand implements Tool {
                                 .addShutdownHook(new Thread(() -> closeOnSignal(writer, () -> {
                                     if (!reader.stop()) log("the next run finishes the last rows");
                                 })));
-                        reader.follow(writer, feed(layout, formats, check));
+                        reader.follow(writer, feed(layout, formats, check, columns));
                         EarlierRuns.finish(others);
                     }
                 else
@@ -227,12 +227,15 @@ public final class AgentCommand implements Tool {
         }
     }
 
-    private MessageFeed feed(RowLayout layout, List<Format> formats, Runnable check) throws IOException {
+    private MessageFeed feed(RowLayout layout, List<Format> formats, Runnable check, StreamColumns columns)
+            throws IOException, InterruptedException {
         formats.add(
                 kafka != null && input.format.equals("avro")
                         ? input.avro(layout.schema(), kafka.registry())
                         : input.newFormat(layout.schema(), new RouteChanges(new RouteTable(), false), true));
-        return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress, check);
+        SiteRules rules =
+                listening == null ? null : new SiteRules(StreamColumns.asStrictAs(layout.schema(), columns.await()));
+        return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress, check, rules);
     }
 
     /** Null while the nodes don't answer. The rows then wait in the spool until they do. */
@@ -252,7 +255,9 @@ public final class AgentCommand implements Tool {
     private RowLayout layout(Schema own, StreamColumns columns) throws IOException, InterruptedException {
         boolean ofRoutes = own.equals(RouteChanges.SCHEMA);
         if (input.takesStreamsColumns()) {
-            String described = kafka != null ? columns.await() : ofRoutes ? columns.ask() : columns.askBriefly();
+            String described = kafka != null || listening != null
+                    ? columns.await()
+                    : ofRoutes ? columns.ask() : columns.askBriefly();
             Schema sent = StreamColumns.extend(ofRoutes ? RouteChanges.WITHOUT_PEER : own, described);
             return new RowLayout(ofRoutes ? RouteChanges.withUsualPeer(sent) : sent, sent, input.key);
         }
@@ -266,7 +271,11 @@ public final class AgentCommand implements Tool {
         sending = writer;
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> closeOnSignal(writer::close, () -> {
-                    if (followedFeed instanceof VouchedInput feed) feed.end();
+                    if (followedFeed instanceof VouchedInput feed) {
+                        // Its reader may be waiting for room, in the middle of a change.
+                        writer.stopWaitingForSite();
+                        feed.end();
+                    }
                     finish(writer);
                 })));
         // Opened only now, when the writer has locked the directory.

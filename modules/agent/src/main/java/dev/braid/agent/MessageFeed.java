@@ -9,7 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** @param isFeed whether a row's time is when it became known, whatever time it brings */
-record MessageFeed(Format format, RowLayout layout, boolean isFeed, SendProgress progress, Runnable columnCheck)
+record MessageFeed(
+        Format format,
+        RowLayout layout,
+        boolean isFeed,
+        SendProgress progress,
+        Runnable columnCheck,
+        @Nullable SiteRules rules)
         implements ParcelInput.Feed {
     @Override
     public void parse(byte[] value, Format.Sink rows) throws IOException {
@@ -23,6 +29,7 @@ record MessageFeed(Format format, RowLayout layout, boolean isFeed, SendProgress
 
     @Override
     public void add(List<@Nullable Object> values, long ownMillis, long arrivedMillis, Parcel parcel) {
+        if (rules != null) rules.check(layout.columns(values));
         if (parcel.add(ownMillis, arrivedMillis, layout.sent(values), layout.source(values), layout.key(values)))
             progress.rowSent(ownMillis, parcel.isLate(ownMillis), false);
     }

@@ -68,6 +68,22 @@ final class StreamColumns implements AutoCloseable {
         return new Schema(List.copyOf(fields));
     }
 
+    /** The same columns, which are {@code NOT NULL} also where the stream's are. */
+    static Schema asStrictAs(Schema own, String described) {
+        List<String> required = COLUMN.matcher(described)
+                .results()
+                .filter(column -> column.group(1).endsWith(" NOT NULL"))
+                .map(column -> column.group(2))
+                .toList();
+        return new Schema(own.fields().stream()
+                .map(field -> new Field(
+                        field.name(),
+                        field.type(),
+                        field.nullable() && !required.contains(field.name()),
+                        field.added()))
+                .toList());
+    }
+
     /** A sender that names a column with a blank or a comma is refused as soon as its stream gains another. */
     private static boolean isPlain(String name) {
         return name.matches("[^\\s,]+");

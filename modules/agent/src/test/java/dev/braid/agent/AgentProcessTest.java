@@ -13,6 +13,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +61,7 @@ class AgentProcessTest {
     private volatile Schema schema = RouteChanges.SCHEMA;
     private volatile boolean tellsColumns = true;
     private volatile boolean isRevoked;
+    private volatile boolean isDown;
     private volatile boolean holdsLast;
     private volatile int statusOfWithdrawals = 200;
     private final CountDownLatch lastIsHeld = new CountDownLatch(1);
@@ -137,6 +140,30 @@ class AgentProcessTest {
         first.waitFor();
         endInput(agent(archive, "--format=bgpdump"));
         assertThat(kindsInOrder.values()).containsExactly("announce", "withdraw", "announce", "announce", "withdraw");
+    }
+
+    /** Each second of the archive is a file of the spool, and the reader waits once there are 500. */
+    @Test
+    void aSignalEndsAnAgentWhoseReaderWaitsForItsSite() throws Exception {
+        Process agent = agent(ARCHIVED, "--format=bgpdump");
+        awaitSaved("announce");
+        isDown = true;
+        long second = System.currentTimeMillis() / 1000 - 1000;
+        for (int line = 0; line < 900; line++)
+            agent.outputWriter().append(ARCHIVED.replace("NOW", "" + (second + line)) + "\n");
+        agent.outputWriter().flush();
+        while (spooledFiles() < 500) Thread.sleep(50);
+        agent.toHandle().destroy();
+        assertThat(agent.waitFor()).isEqualTo(143);
+        isDown = false;
+        endInput(agent("", "--format=bgpdump"));
+        assertThat(kindsInOrder.values()).hasSizeGreaterThan(500).last().isEqualTo("withdraw");
+    }
+
+    private int spooledFiles() {
+        return Arrays.stream(directory.toFile().listFiles(File::isDirectory))
+                .mapToInt(spool -> spool.list().length)
+                .sum();
     }
 
     @Test
@@ -291,7 +318,7 @@ class AgentProcessTest {
     private void serve(HttpExchange exchange) throws IOException {
         String declared = exchange.getRequestHeaders().getFirst("Braid-Columns");
         byte[] body = exchange.getRequestBody().readAllBytes();
-        if (isRevoked) reply(exchange, 401, "{}");
+        if (isRevoked || isDown) reply(exchange, isDown ? 503 : 401, "{}");
         else if (exchange.getRequestMethod().equals("GET")) reply(exchange, 200, "{\"site\": \"ams\"}");
         else if (holdsLast && Batch.decode(body).last()) {
             lastIsHeld.countDown();

@@ -70,8 +70,12 @@ final class LateRows {
     }
 
     static List<Receipt> expired(List<Batch> parts) {
+        return rejected(parts, "its time is older than the site keeps");
+    }
+
+    static List<Receipt> rejected(List<Batch> parts, String reason) {
         return parts.stream()
-                .map(part -> Collections.nCopies(part.rowCount(), "its time is older than the site keeps"))
+                .map(part -> Collections.nCopies(part.rowCount(), reason))
                 .map(rejected -> new Receipt(0, List.of(), rejected, 0))
                 .toList();
     }

@@ -43,6 +43,10 @@ public final class OwnTimes {
         lastPlace = Math.max(lastPlace, PLACES_PER_MILLI * earlierRunsUntil);
     }
 
+    long lastPlace() {
+        return lastPlace;
+    }
+
     /** For the input's next row. */
     Position next(long ownMillis, long nowMillis) {
         follow(nowMillis);

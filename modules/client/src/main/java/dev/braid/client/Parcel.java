@@ -6,8 +6,10 @@ import dev.braid.frame.Schema;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -63,6 +65,11 @@ public final class Parcel {
     private final long lateBefore;
     private final LateRows late;
 
+    /** It differs from {@link #packedMillis} in a parcel that is packed again. */
+    private final long nowMillis;
+
+    private final Map<Long, String> rejectionsByPlace = new ConcurrentHashMap<>();
+
     /** Null in a parcel that is packed again. */
     private final @Nullable OpenBatches recent;
 
@@ -76,13 +83,14 @@ public final class Parcel {
         this.times = times;
         this.recent = recent;
         carrier = LateRows.newCarrier();
-        packedMillis = nowMillis;
+        this.nowMillis = packedMillis = nowMillis;
         lateBefore = Math.min(recent.from(), nowMillis) - OwnTimes.TOLERANCE_MILLIS;
         late = new LateRows(recent.source, sender.schema);
         recentAreSaved = false;
     }
 
-    Parcel(BatchSender sender, OwnTimes times, Label label, boolean recentAreSaved) {
+    Parcel(BatchSender sender, OwnTimes times, Label label, boolean recentAreSaved, long nowMillis) {
+        this.nowMillis = nowMillis;
         this.sender = sender;
         this.times = times;
         this.label = label;
@@ -99,7 +107,7 @@ public final class Parcel {
      * will be, and its windows still wait for its rows.
      * Ask before any other batch of that source can cover its time.
      */
-    static boolean settle(Label label, BatchSender sender, Consumer<IOException> trouble)
+    static boolean settle(Label label, long nowMillis, BatchSender sender, Consumer<IOException> trouble)
             throws IOException, InterruptedException {
         if (label.from() == label.until()) return false;
         if (label.columns() > sender.schema.size())
@@ -112,12 +120,17 @@ public final class Parcel {
                     .send(Batch.of(label.source(), label.from(), until, false, new Rows(columns)), trouble);
             return false;
         } catch (RefusedException refusal) {
-            // Its rows are then too old to be saved again, which their own batches will report.
-            if (refusal.saysExpired()) return false;
+            // Its rows are then too old or too new to be saved, which their own batches will report.
+            if (refusal.saysExpired() || isOfWrongClock(refusal, label.until(), nowMillis)) return false;
             if (refusal.status() == 409 && refusal.coveredUntil > label.from())
                 return refusal.coveredUntil >= label.until();
             throw refusal;
         }
+    }
+
+    /** Whether this clock agrees with the site that a batch is ahead, and so was ahead itself when the batch was packed. */
+    private static boolean isOfWrongClock(RefusedException refusal, long until, long nowMillis) {
+        return refusal.saysAhead() && until > nowMillis + 2 * OwnTimes.TOLERANCE_MILLIS;
     }
 
     public long packedMillis() {
@@ -147,14 +160,25 @@ public final class Parcel {
             @Nullable String source,
             @Nullable Object key) {
         OwnTimes.check(ownMillis, packedMillis);
+        OpenBatches.checkSource(source);
         boolean isLate = isLate(ownMillis);
         long stamp = OwnTimes.stamp(ownMillis, Math.min(arrivedMillis, packedMillis));
-        OwnTimes.Position position = times.next(ownMillis, packedMillis);
+        OwnTimes.Position position = times.next(ownMillis, nowMillis);
         if (!isLate && recent != null) recent.addAt(stamp, values, source, key, position);
         else if (isLate || !recentAreSaved)
             late.add(carrier + (isLate ? "." : "+") + Windows.of(ownMillis) % CARRIERS, values, source, key, position);
         else return false;
         return true;
+    }
+
+    /** Names the row that was added last. */
+    public long lastPlace() {
+        return times.lastPlace();
+    }
+
+    /** Once the parcel has been sent, why a row can't count as saved. Null if it does. */
+    public @Nullable String rejectionOf(long place) {
+        return rejectionsByPlace.get(place);
     }
 
     /** @param readUntil its batch covers the time up to here, and any that its rows need */
@@ -212,6 +236,10 @@ public final class Parcel {
         try {
             tell(listener, parts, LateRows.send(parts, sender, listener::delayed));
         } catch (RefusedException refusal) {
+            if (isOfWrongClock(refusal, parts.getLast().until(), nowMillis)) {
+                tell(listener, parts, LateRows.rejected(parts, "its time is ahead of the site's clock"));
+                return null;
+            }
             // Only another version of this batch can overlap it.
             if (refusal.status() != 409
                     || refusal.coveredUntil <= parts.getLast().from()) throw refusal;
@@ -221,7 +249,20 @@ public final class Parcel {
         return null;
     }
 
-    private static void tell(StreamWriter.Listener listener, List<Batch> parts, List<Receipt> receipts) {
-        for (int part = 0; part < parts.size(); part++) listener.saved(parts.get(part), receipts.get(part));
+    private void tell(StreamWriter.Listener listener, List<Batch> parts, List<Receipt> receipts) {
+        for (int part = 0; part < parts.size(); part++) {
+            if (!receipts.get(part).rejected().isEmpty()) noteRejection(parts.get(part), receipts.get(part));
+            listener.saved(parts.get(part), receipts.get(part));
+        }
+    }
+
+    /** A receipt needn't list every row that it rejects, so none of that batch counts as saved. */
+    private void noteRejection(Batch part, Receipt receipt) {
+        var rows = new Rows(sender.schema);
+        part.appendTo(rows);
+        String reason = (receipt.saved() == 0 ? "" : "the site rejected this row or another of its batch: ")
+                + receipt.rejected().getFirst();
+        for (int row = 0; row < rows.size(); row++)
+            rejectionsByPlace.put(rows.order().place(row), reason);
     }
 }

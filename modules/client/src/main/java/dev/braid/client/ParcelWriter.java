@@ -99,7 +99,7 @@ public final class ParcelWriter implements Closeable {
         // Release 0.7 covered time on both sides of a parcel, so one that it never sent is a hole that the site waits
         // for.
         if (isRunning && spool.lastPacked() instanceof Parcel.Label packed)
-            Parcel.settle(packed, sender, listener::delayed);
+            Parcel.settle(packed, clock.millis(), sender, listener::delayed);
         spool.forgetPacked();
         var changes = new Semaphore(0);
         try (var leftovers = new SpoolSender(spool, sender, listener, changes::release)) {
@@ -112,8 +112,8 @@ public final class ParcelWriter implements Closeable {
 
     /** Goes on where a run of the same input was cut short, since the site may be holding its windows from there. */
     public void goOnFrom(long millis) {
-        times.follow(millis);
         if (millis == 0 || millis - clock.millis() > MOST_AHEAD_MILLIS) return;
+        times.follow(millis);
         from = Math.max(from, millis);
         isRunning = true;
         answeredMillis = 0;
@@ -126,9 +126,10 @@ public final class ParcelWriter implements Closeable {
         answeredMillis = 0;
         if (label.source().equals(source) && label.until() > from && label.from() < label.until())
             goOnFrom(label.from());
-        times.follow(Math.max(label.until(), label.packedMillis()));
+        times.follow(Math.min(Math.max(label.until(), label.packedMillis()), clock.millis() + MOST_AHEAD_MILLIS));
         var itsSender = new BatchSender(sender.nodes, label.site(), label.stream(), sender.schema);
-        var parcel = new Parcel(itsSender, times, label, Parcel.settle(label, sender, listener::delayed));
+        boolean recentAreSaved = Parcel.settle(label, clock.millis(), sender, listener::delayed);
+        var parcel = new Parcel(itsSender, times, label, recentAreSaved, clock.millis());
         packer.fill(parcel);
         parcel.seal(label.site(), 0);
         parcel.sendLate(listener);

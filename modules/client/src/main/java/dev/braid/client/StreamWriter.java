@@ -66,6 +66,7 @@ public final class StreamWriter implements AutoCloseable {
     private Flushable prerequisite = () -> {};
     private boolean hasAsked;
     private boolean coversFreezes = true;
+    private boolean waitsForSite = true;
     private boolean paused = true;
     private boolean closed;
     private volatile @Nullable IOException spoolFailure;
@@ -221,7 +222,13 @@ public final class StreamWriter implements AutoCloseable {
     }
 
     private boolean hasRoomForLateRow() {
-        return !late.isFull() && spool.backlog.carriedCount() < MOST_CARRIED_FILES;
+        return !late.isFull() && (!waitsForSite || spool.backlog.carriedCount() < MOST_CARRIED_FILES);
+    }
+
+    /** For a program that is about to close this writer: from now on, late rows go into the spool however many wait there. */
+    public synchronized void stopWaitingForSite() {
+        waitsForSite = false;
+        notifyAll();
     }
 
     private long awaitPresent() throws IOException {

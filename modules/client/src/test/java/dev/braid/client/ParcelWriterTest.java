@@ -193,7 +193,7 @@ class ParcelWriterTest {
                         assertThat(refusal.status()).isEqualTo(409);
                     }
                 });
-                steps.add(() -> Parcel.settle(log.label, sender, _ -> {}));
+                steps.add(() -> Parcel.settle(log.label, clock.get(), sender, _ -> {}));
                 steps.add(writer::pause);
                 steps.removeIf(_ -> random.nextInt(3) == 0);
                 for (int heir = 0; heir < 2; heir++)
@@ -230,6 +230,37 @@ class ParcelWriterTest {
         assertThat(site.rows()).hasSize(10).doesNotHaveDuplicates();
         for (Batch batch : site.saved)
             if (batch.rowCount() > 0) assertThat(batch.source()).contains(batch.from() < packed - 5000 ? "." : "+");
+    }
+
+    /** While only the site says that they are ahead, its clock may be the wrong one. */
+    @Test
+    void aParcelThatWasPackedUnderAWrongClockLosesOnlyItsRowsOfThatTime() throws Exception {
+        long right = clock.get();
+        site.refusalStatus = 422;
+        site.error = "the batch ends over 10 s ahead of the site's clock";
+        clock.addAndGet(3_600_000);
+        log.failsAfterStoring = true;
+        try (var writer = writer("a")) {
+            log.arrive(0);
+            log.arrive(3_600_000);
+            writer.goOnFrom(clock.get());
+            assertThatThrownBy(() -> log.sendAll(writer)).hasMessage("killed");
+            site.saves = batch -> batch.until() < right + 10_000;
+            assertThatThrownBy(() -> writer.finish(log.label, _ -> {})).hasMessageContaining("ahead");
+        }
+        clock.set(right);
+        var places = new ArrayList<Long>();
+        try (var writer = writer("a")) {
+            writer.finish(log.label, parcel -> {
+                log.parcel = parcel;
+                for (Row row : log.rows) {
+                    add(row, parcel);
+                    places.add(parcel.lastPlace());
+                }
+            });
+        }
+        assertThat(site.rows()).containsExactly("probe 1");
+        assertThat(places).map(log.parcel::rejectionOf).containsExactly("its time is ahead of the site's clock", null);
     }
 
     private interface Step {

@@ -15,6 +15,11 @@ public interface Format {
          */
         void row(List<@Nullable Object> values) throws IOException;
 
+        /** Takes the row of a metric's sample, which may come again. */
+        default void sample(List<@Nullable Object> values, SampleId id) throws IOException {
+            row(values);
+        }
+
         /** Takes a row that the agent made up, to undo one with the given time of its own and no later one. */
         default void retraction(List<@Nullable Object> values, long undoneMillis) throws IOException {
             row(values);

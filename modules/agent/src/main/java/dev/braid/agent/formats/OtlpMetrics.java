@@ -15,6 +15,7 @@ import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,11 @@ public final class OtlpMetrics extends MessageFormat {
                     with(Map.of(), resource.getResource().getAttributesList());
             for (ScopeMetrics scope : resource.getScopeMetricsList()) {
                 Map<String, String> ofScope = with(ofResource, scope.getScope().getAttributesList());
-                for (Metric metric : scope.getMetricsList()) read(metric, ofScope, sink);
+                // Two scopes, or resources, can differ in nothing that a point's labels show.
+                long origin = SampleId.seriesOf(
+                        scope.getScope().getName() + " " + scope.getScope().getVersion(), ofResource);
+                for (Metric metric : scope.getMetricsList())
+                    read(metric, ofScope, SampleId.hash(origin, metric.getUnit()), sink);
             }
         }
     }
@@ -68,7 +73,7 @@ public final class OtlpMetrics extends MessageFormat {
         return count;
     }
 
-    private void read(Metric metric, Map<String, String> shared, Sink sink) throws IOException {
+    private void read(Metric metric, Map<String, String> shared, long origin, Sink sink) throws IOException {
         int others = metric.getHistogram().getDataPointsCount()
                 + metric.getExponentialHistogram().getDataPointsCount()
                 + metric.getSummary().getDataPointsCount();
@@ -77,15 +82,15 @@ public final class OtlpMetrics extends MessageFormat {
                 ? metric.getSum().getDataPointsList()
                 : metric.getGauge().getDataPointsList()) {
             if ((point.getFlags() & DataPointFlags.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK_VALUE) != 0) continue;
-            if (point.getTimeUnixNano() == 0 || !(point.hasAsInt() || point.hasAsDouble()))
+            if (point.getTimeUnixNano() == 0 || !(point.hasAsInt() || point.hasAsDouble())) {
                 refuse(metric, "a point needs a time and a value", sink);
-            else
-                samples.add(
-                        metric.getName(),
-                        with(shared, point.getAttributesList()),
-                        Long.divideUnsigned(point.getTimeUnixNano(), 1_000_000),
-                        point.hasAsInt() ? (Number) point.getAsInt() : (Number) point.getAsDouble(),
-                        sink);
+                continue;
+            }
+            Map<String, String> labels = with(shared, point.getAttributesList());
+            Number value = point.hasAsInt() ? (Number) point.getAsInt() : (Number) point.getAsDouble();
+            var id = SampleId.of(origin + SampleId.seriesOf(metric.getName(), labels), point.getTimeUnixNano(), value);
+            samples.add(
+                    metric.getName(), labels, Long.divideUnsigned(point.getTimeUnixNano(), 1_000_000), value, id, sink);
         }
     }
 
@@ -106,7 +111,10 @@ public final class OtlpMetrics extends MessageFormat {
                 case INT_VALUE -> all.put(attribute.getKey(), Long.toString(value.getIntValue()));
                 case DOUBLE_VALUE -> all.put(attribute.getKey(), Double.toString(value.getDoubleValue()));
                 case VALUE_NOT_SET -> all.remove(attribute.getKey());
-                default -> all.put(attribute.getKey(), Samples.NO_SINGLE_VALUE);
+                default ->
+                    all.put(
+                            attribute.getKey(),
+                            Samples.NO_SINGLE_VALUE + value.toByteString().toString(StandardCharsets.ISO_8859_1));
             }
         }
         return all;

@@ -56,9 +56,12 @@ public final class RemoteWrite extends MessageFormat {
         in.popLimit(outer);
         String metric = labels.getOrDefault("__name__", "");
         if (hasHistograms) sink.bad(new MalformedException(metric + ": a native histogram can't be a row"));
-        for (Sample sample : found)
-            if (sample.bits != STALE)
-                samples.add(metric, labels, sample.millis, Double.longBitsToDouble(sample.bits), sink);
+        long series = SampleId.seriesOf(metric, labels);
+        for (Sample sample : found) {
+            if (sample.bits == STALE) continue;
+            Double value = Double.longBitsToDouble(sample.bits);
+            samples.add(metric, labels, sample.millis, value, SampleId.of(series, sample.millis, value), sink);
+        }
     }
 
     private static void readLabel(CodedInputStream in, Map<String, String> labels) throws IOException {

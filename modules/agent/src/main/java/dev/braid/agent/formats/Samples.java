@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes rows of metrics' samples. */
 public final class Samples {
-    /** Stands for an attribute that is a list or bytes. No valid text is a lone surrogate. */
+    /** Begins an attribute that is a list or bytes. No valid text is a lone surrogate. */
     static final String NO_SINGLE_VALUE = "\uDC80";
 
     private static final String PING = "probe_icmp_duration_seconds";
@@ -30,18 +30,19 @@ public final class Samples {
         this.values = values;
     }
 
-    void add(String metric, Map<String, String> labels, long millis, Number value, Format.Sink sink)
+    void add(String metric, Map<String, String> labels, long millis, Number value, SampleId id, Format.Sink sink)
             throws IOException {
         try {
-            if (schema != null) sink.row(row(schema, metric, labels, millis, value));
-            else if (metric.equals(PING) && "rtt".equals(labels.get("phase"))) sink.row(ping(labels, millis, value));
+            if (schema != null) sink.sample(row(schema, metric, labels, millis, value, id), id);
+            else if (metric.equals(PING) && "rtt".equals(labels.get("phase")))
+                sink.sample(ping(labels, millis, value), id);
         } catch (MalformedException e) {
             sink.bad(new MalformedException(metric + ": " + e.getMessage()));
         }
     }
 
     private List<@Nullable Object> row(
-            Schema columns, String metric, Map<String, String> labels, long millis, Number value) {
+            Schema columns, String metric, Map<String, String> labels, long millis, Number value, SampleId id) {
         var row = new ArrayList<@Nullable Object>(columns.size() + 1);
         for (Field field : columns.fields())
             row.add(
@@ -53,18 +54,8 @@ public final class Samples {
                                 case "value" -> finite(value);
                                 default -> valueOf(field, labels.get(field.name()));
                             });
-        row.add(seriesOf(metric, labels));
+        row.add(id.series());
         return row;
-    }
-
-    /** Two series that share a number only cost each other a millisecond. */
-    private static long seriesOf(String metric, Map<String, String> labels) {
-        long sum = metric.hashCode();
-        for (var label : labels.entrySet())
-            sum += Long.rotateLeft(
-                            (31L * label.getKey().hashCode() + label.getValue().hashCode()) * 0x9e3779b97f4a7c15L, 29)
-                    * 0xbf58476d1ce4e5b9L;
-        return sum;
     }
 
     /** A site takes no other, and would reject the row only after its sender had been told that it is saved. */
@@ -75,7 +66,7 @@ public final class Samples {
 
     private @Nullable Object valueOf(Field field, @Nullable String label) {
         if (label == null) return null;
-        if (label.equals(NO_SINGLE_VALUE)) throw new MalformedException(field.name() + " must be a single value");
+        if (label.startsWith(NO_SINGLE_VALUE)) throw new MalformedException(field.name() + " must be a single value");
         if (field.type().equals(Type.VARCHAR)) return label;
         // A program wrote it, so a point is a decimal point.
         return field.type().equals(Type.DOUBLE) || field.type().kind() == Type.Kind.DECIMAL

@@ -44,7 +44,7 @@ public final class Inbox implements ParcelInput {
             if (log.open() instanceof RequestLog.Open leftover) finish(leftover, writer, feed);
             writer.sendLeftovers();
             receiver.start(feed, arrivals::add);
-            while (!isStopping) sendParcel(writer);
+            while (!isStopping) sendParcel(writer, feed);
         } finally {
             ended.countDown();
         }
@@ -57,19 +57,22 @@ public final class Inbox implements ParcelInput {
     }
 
     private void finish(RequestLog.Open open, ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
+        var packed = new ArrayList<PackedRequests>();
         writer.finish(open.label(), parcel -> {
+            packed.add(new PackedRequests(parcel, log, feed));
             for (RequestLog.Part part : open.parts())
-                new Request(part.message(), feed).parse().fill(parcel, part.from(), part.to());
+                packed.getFirst().add(new Request(part.message(), feed).parse(), part.from(), part.to());
         });
-        log.finish(open);
+        packed.getFirst().finish();
     }
 
-    private void sendParcel(ParcelWriter writer) throws IOException, InterruptedException {
+    private void sendParcel(ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
         if (parsed.isEmpty()) parseArrivals(writer.untilDue(TICK_MILLIS));
-        var load = new Load();
+        var load = new Load(feed);
         writer.send(load);
-        if (load.stored != null) log.finish(load.stored);
-        load.packed.forEach(Request::answer);
+        if (load.packed != null) load.packed.finish();
+        for (Request request : load.whole)
+            request.answer(log.progressOf(request.digest).skipped());
     }
 
     /** Waits only for the first. */
@@ -78,15 +81,24 @@ public final class Inbox implements ParcelInput {
         Request request = arrivals.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
         for (; request != null; request = rows < ENOUGH_ROWS ? arrivals.poll() : null) {
             parsed.add(request.parse());
-            rows += request.rowCount();
+            rows += request.samples().size();
         }
     }
 
     /** The requests of one parcel. */
     private final class Load implements ParcelWriter.Input {
-        final List<Request> packed = new ArrayList<>();
-        private final List<RequestLog.Part> parts = new ArrayList<>();
-        RequestLog.@Nullable Open stored;
+        private final Feed feed;
+
+        /** Those whose last rows it has. */
+        final List<Request> whole = new ArrayList<>();
+
+        /** Null if it has no request's rows. */
+        @Nullable
+        PackedRequests packed;
+
+        Load(Feed feed) {
+            this.feed = feed;
+        }
 
         @Override
         public long readUntil() {
@@ -97,19 +109,16 @@ public final class Inbox implements ParcelInput {
         /** The receiver passes no request on while an equal one awaits its answer. */
         @Override
         public void fill(Parcel parcel) {
-            while (parsed.peek() instanceof Request request && parcel.takes(request.arrivedMillis)) {
-                RequestLog.Part part = request.fill(parcel, log.savedRows(request.digest), Integer.MAX_VALUE);
-                if (part.from() < part.to()) parts.add(part);
-                if (!request.isPacked()) return;
-                packed.add(parsed.remove());
-            }
+            var requests = new PackedRequests(parcel, log, feed);
+            while (parsed.peek() instanceof Request request
+                    && requests.add(request, log.progressOf(request.digest).rows(), Integer.MAX_VALUE))
+                whole.add(parsed.remove());
+            if (!requests.parts().isEmpty()) packed = requests;
         }
 
         @Override
         public void store(Parcel.Label label) throws IOException {
-            if (parts.isEmpty()) return;
-            stored = new RequestLog.Open(label, parts);
-            log.begin(stored);
+            if (packed != null) log.begin(new RequestLog.Open(label, packed.parts()));
         }
     }
 }

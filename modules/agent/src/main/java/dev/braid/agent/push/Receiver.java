@@ -20,14 +20,16 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
 
 /** Takes requests by HTTP, unpacks them within a bound on memory, and answers each when it has an outcome. */
 public final class Receiver implements AutoCloseable {
     private static final int MOST_BYTES = 8 << 20;
 
     /** A body, and what it unpacks to while that is being copied. */
-    private static final int READING_BYTES = 3 * MOST_BYTES;
+    private static final int UNPACKING_BYTES = 3 * MOST_BYTES;
 
     private static final int LEAST_BYTES = 16 << 10;
 
@@ -46,8 +48,10 @@ public final class Receiver implements AutoCloseable {
     private final InetSocketAddress address;
     private final Protocol protocol;
     private final byte[] token;
+    private final @Nullable String snappyProblem;
     private final HttpServer server;
-    private final Semaphore room = new Semaphore(128 << 20, true);
+    private final Semaphore room = new Semaphore(96 << 20, true);
+    private final Uploads uploads = new Uploads(32 << 20);
     private final Map<Digest, Request> unanswered = new ConcurrentHashMap<>();
 
     /** @param token what senders must show */
@@ -59,7 +63,22 @@ public final class Receiver implements AutoCloseable {
         System.setProperty("sun.net.httpserver.maxReqTime", "30");
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("jdk.httpserver.maxConnections", "1000");
+        snappyProblem = loadSnappy();
+        // Remote write has no other compression.
+        if (snappyProblem != null && protocol == Protocol.REMOTE_WRITE) throw new IOException(snappyProblem);
         server = HttpServer.create();
+    }
+
+    /** Returns why it can't, or null. */
+    private static @Nullable String loadSnappy() {
+        try {
+            Snappy.getNativeLibraryVersion();
+            return null;
+        } catch (LinkageError | SnappyError e) {
+            return "the agent can't run snappy's library from " + System.getProperty("java.io.tmpdir") + " ("
+                    + e.getMessage()
+                    + "). Give it a folder that is not mounted noexec, with BRAID_JAVA_OPTS=-Djava.io.tmpdir=DIR";
+        }
     }
 
     void start(ParcelInput.Feed feed, Consumer<Request> inbox) throws IOException {
@@ -111,10 +130,13 @@ public final class Receiver implements AutoCloseable {
     /** A request that is here already is not passed on again. */
     private Request take(HttpExchange exchange, ParcelInput.Feed feed, Consumer<Request> inbox)
             throws Refusal, IOException, InterruptedException, TimeoutException {
-        if (!room.tryAcquire(READING_BYTES, PATIENCE_SECONDS, TimeUnit.SECONDS)) throw new TimeoutException();
-        int freed = READING_BYTES;
-        try {
-            var request = new Request(unpack(exchange), feed);
+        int freed = 0;
+        try (var upload = uploads.new Upload()) {
+            upload.read(exchange.getRequestBody(), MOST_BYTES);
+            if (upload.size() > MOST_BYTES) throw tooLarge();
+            if (!room.tryAcquire(UNPACKING_BYTES, PATIENCE_SECONDS, TimeUnit.SECONDS)) throw new TimeoutException();
+            freed = UNPACKING_BYTES;
+            var request = new Request(unpack(upload.toBytes(), exchange), feed);
             if (unanswered.putIfAbsent(request.digest, request) instanceof Request earlier) return earlier;
             int kept = Math.max(LEAST_BYTES, request.message.length);
             freed -= kept;
@@ -129,14 +151,14 @@ public final class Receiver implements AutoCloseable {
         }
     }
 
-    private static byte[] unpack(HttpExchange exchange) throws Refusal, IOException {
-        byte[] body = bounded(exchange.getRequestBody());
+    private byte[] unpack(byte[] body, HttpExchange exchange) throws Refusal {
         String encoding = header(exchange, "Content-Encoding").toLowerCase(Locale.ROOT);
         try {
             return switch (encoding) {
                 case "", "identity" -> body;
                 case "gzip" -> bounded(new WholeGzip(new ByteArrayInputStream(body)));
                 case "snappy" -> {
+                    if (snappyProblem != null) throw new Refusal(415, snappyProblem);
                     if (Integer.toUnsignedLong(Snappy.uncompressedLength(body)) > MOST_BYTES) throw tooLarge();
                     yield Snappy.uncompress(body);
                 }

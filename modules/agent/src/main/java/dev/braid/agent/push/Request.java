@@ -2,7 +2,7 @@ package dev.braid.agent.push;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.ParcelInput;
-import dev.braid.client.Parcel;
+import dev.braid.agent.formats.SampleId;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -23,15 +23,21 @@ final class Request {
      */
     record Outcome(long skipped, String problem, boolean isReadable) {}
 
+    record Sample(List<@Nullable Object> values, SampleId id) {}
+
     final Digest digest;
     final byte[] message;
     final long arrivedMillis = System.currentTimeMillis();
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
     private final ParcelInput.Feed feed;
-    private List<List<@Nullable Object>> rows = List.of();
-    private int next;
-    private Outcome soFar = new Outcome(0, "", true);
+    private List<Sample> samples = List.of();
+
+    /** The samples that could be no rows. Every reading finds them again. */
+    private long unreadable;
+
+    private String problem = "";
+    private boolean isReadable = true;
 
     Request(byte[] message, ParcelInput.Feed feed) {
         this.message = message;
@@ -39,59 +45,51 @@ final class Request {
         digest = Digest.of(message);
     }
 
-    int rowCount() {
-        return rows.size();
+    /** One for each row. */
+    List<Sample> samples() {
+        return samples;
     }
 
-    /** Adds the rows from one up to another, or as many as fit. Those that an earlier call took are passed over. */
-    RequestLog.Part fill(Parcel parcel, int from, int to) {
-        next = Math.max(next, from);
-        int first = next;
-        for (; next < Math.min(to, rows.size()) && parcel.takes(arrivedMillis); next++)
-            try {
-                feed.add(rows.get(next), feed.timeOf(rows.get(next), parcel.packedMillis()), arrivedMillis, parcel);
-            } catch (MalformedException e) {
-                skip(e);
-            }
-        return new RequestLog.Part(digest, message, first, next);
+    void noteProblem(String another) {
+        if (problem.isEmpty()) problem = another;
     }
 
-    boolean isPacked() {
-        return next >= rows.size();
-    }
-
-    void answer() {
-        rows = List.of();
-        outcome.complete(soFar);
+    /** @param skippedRows of all its rows, in this try or an earlier one */
+    void answer(int skippedRows) {
+        samples = List.of();
+        if (skippedRows > 0) noteProblem("the agent's log said why when the request first came");
+        outcome.complete(new Outcome(unreadable + skippedRows, problem, isReadable));
     }
 
     Request parse() throws IOException {
-        var found = new ArrayList<List<@Nullable Object>>();
+        var found = new ArrayList<Sample>();
         try {
             feed.parse(message, new Format.Sink() {
                 @Override
-                public void row(List<@Nullable Object> values) throws IOException {
+                public void row(List<@Nullable Object> values) {
+                    throw new IllegalStateException("a request has only samples");
+                }
+
+                @Override
+                public void sample(List<@Nullable Object> values, SampleId id) throws IOException {
                     if (found.size() == MOST_ROWS) throw new TooManyRows();
-                    found.add(values);
+                    found.add(new Sample(values, id));
                 }
 
                 @Override
                 public void bad(MalformedException cause) {
-                    skip(cause);
+                    feed.skipped(cause);
+                    unreadable++;
+                    noteProblem(String.valueOf(cause.getMessage()));
                 }
             });
-            rows = found;
+            samples = found;
         } catch (MalformedException | TooManyRows e) {
-            soFar = new Outcome(0, String.valueOf(e.getMessage()), false);
+            isReadable = false;
+            problem = String.valueOf(e.getMessage());
             feed.skipped(new MalformedException("a whole request: " + e.getMessage()));
         }
         return this;
-    }
-
-    private void skip(MalformedException cause) {
-        feed.skipped(cause);
-        soFar = new Outcome(
-                soFar.skipped + 1, soFar.skipped == 0 ? String.valueOf(cause.getMessage()) : soFar.problem, true);
     }
 
     private static final class TooManyRows extends IOException {

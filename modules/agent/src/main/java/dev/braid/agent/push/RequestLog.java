@@ -1,6 +1,8 @@
 package dev.braid.agent.push;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.agent.files.CheckedEntries;
+import dev.braid.agent.formats.SampleId;
 import dev.braid.client.Directories;
 import dev.braid.client.Parcel;
 import dev.braid.wire.Digest;
@@ -8,22 +10,27 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** On disk: how many of each recent request's rows are saved, and the one parcel whose fate may be open. */
+/** On disk: how far each recent request has come, each series' last samples, and the one parcel whose fate may be open. */
 final class RequestLog implements AutoCloseable {
     private static final int MOST_REQUESTS = 250_000;
 
+    /** The file is rewritten when it has doubled, and grown by at least this. */
+    private static final long SLACK_BYTES = 16 << 20;
+
+    private static final int SAMPLES_IN_AN_ENTRY = 1 << 16;
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     /** The rows of a request that are in a parcel. */
     record Part(Digest request, byte[] message, int from, int to) {}
@@ -31,14 +38,20 @@ final class RequestLog implements AutoCloseable {
     /** It has the requests themselves, since their senders need not come back together. */
     record Open(Parcel.Label label, List<Part> parts) {}
 
-    private final Path counts;
+    /** A request's first rows are done with. Those of them that are not {@code skipped} are saved. */
+    record Progress(int rows, int skipped) {
+        static final Progress NONE = new Progress(0, 0);
+    }
+
+    private final Path outcomes;
     private final Path parcel;
-    private final Map<Digest, Integer> savedRows = new LinkedHashMap<>();
+    private final Map<Digest, Progress> requests = new LinkedHashMap<>();
+    private final SeenSamples seen = new SeenSamples();
     private final FileChannel lock;
-    private int entriesInFile;
+    private long rewrittenBytes;
 
     RequestLog(Path directory) throws IOException {
-        counts = directory.resolve("requests");
+        outcomes = directory.resolve("outcomes");
         parcel = directory.resolve("parcel");
         lock = FileChannel.open(
                 directory.resolve("requests.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -46,11 +59,15 @@ final class RequestLog implements AutoCloseable {
             lock.close();
             throw new IOException("another agent is using " + directory + "; give each its own source name");
         }
-        if (Files.exists(counts))
-            for (var in = new WireReader(Files.readAllBytes(counts)); in.remaining() >= ENTRY_BYTES; )
-                remember(in.digest(), in.i32());
-        // A power loss may have torn the last count, which the parcel's file then still has.
-        compact();
+        Path ofRelease07 = directory.resolve("requests");
+        if (Files.exists(ofRelease07))
+            for (var in = new WireReader(Files.readAllBytes(ofRelease07));
+                    in.remaining() >= 2 * Long.BYTES + Integer.BYTES; )
+                remember(in.digest(), new Progress(in.i32(), 0));
+        if (Files.exists(outcomes)) CheckedEntries.read(outcomes, this::readEntry);
+        // A power loss may have torn the last entry, whose parcel is then still open.
+        rewrite();
+        Files.deleteIfExists(ofRelease07);
     }
 
     @Override
@@ -58,15 +75,12 @@ final class RequestLog implements AutoCloseable {
         lock.close();
     }
 
-    private void compact() throws IOException {
-        var out = new WireWriter();
-        savedRows.forEach((request, rows) -> out.digest(request).i32(rows));
-        replace(counts, out);
-        entriesInFile = savedRows.size();
+    Progress progressOf(Digest request) {
+        return requests.getOrDefault(request, Progress.NONE);
     }
 
-    int savedRows(Digest request) {
-        return savedRows.getOrDefault(request, 0);
+    boolean isSaved(SampleId sample) {
+        return seen.has(sample);
     }
 
     @Nullable
@@ -87,38 +101,68 @@ final class RequestLog implements AutoCloseable {
                         .bytes(part.message)
                         .i32(part.from)
                         .i32(part.to));
-        replace(parcel, out);
+        replace(parcel, file -> file.write(out.array(), 0, out.size()));
     }
 
-    /** Call it once all of the parcel is saved. */
-    void finish(Open open) throws IOException {
-        var out = new WireWriter();
-        for (Part part : open.parts) {
-            remember(part.request, part.to);
-            out.digest(part.request).i32(part.to);
-        }
-        write(counts, out, true);
-        entriesInFile += open.parts.size();
-        if (entriesInFile > 2 * MOST_REQUESTS) compact();
+    /** Call it once all of the open parcel has its receipts. */
+    void finish(Map<Digest, Progress> progress, List<SampleId> saved) throws IOException {
+        progress.forEach(this::remember);
+        saved.forEach(seen::add);
+        write(outcomes, true, file -> writeEntry(progress, saved, file));
+        if (Files.size(outcomes) > 2 * rewrittenBytes + SLACK_BYTES) rewrite();
         Files.delete(parcel);
     }
 
-    private void remember(Digest request, int rows) {
-        savedRows.merge(request, rows, Math::max);
-        if (savedRows.size() > MOST_REQUESTS)
-            savedRows.remove(savedRows.keySet().iterator().next());
+    /** A parcel can be finished twice, and the first time counts. */
+    private void remember(Digest request, Progress progress) {
+        requests.merge(request, progress, (known, _) -> progress.rows > known.rows ? progress : known);
+        if (requests.size() > MOST_REQUESTS)
+            requests.remove(requests.keySet().iterator().next());
     }
 
-    private static void replace(Path file, WireWriter content) throws IOException {
+    private void rewrite() throws IOException {
+        replace(outcomes, file -> {
+            var samples = new ArrayList<SampleId>();
+            seen.forEach(sample -> {
+                samples.add(sample);
+                if (samples.size() < SAMPLES_IN_AN_ENTRY) return;
+                writeEntry(Map.of(), samples, file);
+                samples.clear();
+            });
+            writeEntry(requests, samples, file);
+        });
+        rewrittenBytes = Files.size(outcomes);
+    }
+
+    private static void writeEntry(Map<Digest, Progress> progress, List<SampleId> saved, OutputStream file)
+            throws IOException {
+        WireWriter out = new WireWriter().varint(progress.size());
+        progress.forEach((request, its) -> out.digest(request).varint(its.rows).varint(its.skipped));
+        for (SampleId sample : saved) out.i64(sample.series()).i64(sample.point());
+        CheckedEntries.write(out.toBytes(), file);
+    }
+
+    private void readEntry(byte[] entry) {
+        var in = new WireReader(entry);
+        for (long left = in.varint(); left > 0; left--)
+            remember(in.digest(), new Progress((int) in.varint(), (int) in.varint()));
+        while (in.remaining() > 0) seen.add(new SampleId(in.i64(), in.i64()));
+    }
+
+    private interface Content {
+        void writeTo(OutputStream file) throws IOException;
+    }
+
+    private static void replace(Path file, Content content) throws IOException {
         Path draft = Path.of(file + ".draft");
-        write(draft, content, false);
+        write(draft, false, content);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Directories.syncNames(file.resolveSibling("."));
     }
 
-    private static void write(Path file, WireWriter content, boolean appends) throws IOException {
+    private static void write(Path file, boolean appends, Content content) throws IOException {
         try (var out = new FileOutputStream(file.toFile(), appends)) {
-            out.write(content.array(), 0, content.size());
+            content.writeTo(out);
             out.getFD().sync();
         }
     }

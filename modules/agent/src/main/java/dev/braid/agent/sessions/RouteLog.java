@@ -1,17 +1,14 @@
 package dev.braid.agent.sessions;
 
+import dev.braid.agent.files.CheckedEntries;
 import dev.braid.client.Directories;
 import dev.braid.frame.Net;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
 
 /**
  * A {@link RouteTable} that outlives its process. A route withdrawn twice does a table no harm, and one never withdrawn
@@ -70,7 +66,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         this.file = file;
         following = Path.of(file + ".following");
         this.nanoTime = nanoTime;
-        if (Files.exists(file)) load();
+        if (Files.exists(file)) CheckedEntries.read(file, entry -> apply(new WireReader(entry)));
         raw = rewrite();
         out = new BufferedOutputStream(raw);
     }
@@ -221,27 +217,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     }
 
     private void write(OutputStream to, byte[] entry) throws IOException {
-        byte[] framed = ByteBuffer.allocate(2 * Integer.BYTES + entry.length)
-                .putInt(entry.length)
-                .putInt(checksum(entry))
-                .put(entry)
-                .array();
-        to.write(framed);
-        bytes += framed.length;
-    }
-
-    /** Stops at the first entry that isn't whole, which a crash may leave at the end. */
-    private void load() throws IOException {
-        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-            for (int length = in.readInt(); length > 0; length = in.readInt()) {
-                int expected = in.readInt();
-                byte[] entry = in.readNBytes(length);
-                if (checksum(entry) != expected) return;
-                apply(new WireReader(entry));
-            }
-        } catch (EOFException end) {
-            // Every whole entry has been applied.
-        }
+        bytes += CheckedEntries.write(entry, to);
     }
 
     private void apply(WireReader in) {
@@ -262,11 +238,5 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         for (int session : BitSet.valueOf(in.bytes()).stream().toArray())
             if (entry == Entry.ANNOUNCED_UNTIMED) table.add(table.peers.get(session), route, UNTIMED);
             else table.remove(table.peers.get(session), route, UNTIMED);
-    }
-
-    private static int checksum(byte[] entry) {
-        var crc = new CRC32C();
-        crc.update(entry);
-        return (int) crc.getValue();
     }
 }
