@@ -59,7 +59,7 @@ The source was an old version of the probes' own `eperd/traceroute.c`, with real
 | --- | --- |
 | A `late` or `dup` entry is no packet of its own. | Read |
 | An entry with `error` was never sent. | Read |
-| Every other entry has `x`, or `from` and `rtt`. | Read. That includes "unreachable" (`err`), which counts as that router's answer. |
+| Every other entry has `x`, or `from` and `rtt`. | Read. That includes "unreachable" (`err`), which counts as that router's answer. We had missed [the empty entry](bugs/empty-entry-drops-a-traceroute.md). |
 | `hop` is a distance. | **False** for 255, the last try after several silent hops. The row keeps that number, and the recipe explains it. |
 
 ## With real clients

@@ -746,11 +746,13 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - agent-needs-its-own-name-to-resolve ([script](../../checks/regressions/senders/agent-needs-its-own-name-to-resolve.md))
 - [agent-stays-behind-on-narrow-link](agent-stays-behind-on-narrow-link.md) ([script](../../checks/regressions/senders/agent-stays-behind-on-narrow-link.md))
 - [blocked-routes-agent-ignores-sigterm](blocked-routes-agent-ignores-sigterm.md) ([script](../../checks/regressions/senders/blocked-routes-agent-ignores-sigterm.md))
+- [capital-value-column-stays-null](capital-value-column-stays-null.md) ([script](../../checks/regressions/connectors/capital-value-column-stays-null.md))
 - [clock-step-locks-the-push-agent-out](clock-step-locks-the-push-agent-out.md) ([script](../../checks/regressions/connectors/clock-step-locks-the-push-agent-out.md))
 - [column-name-outside-ascii](column-name-outside-ascii.md)
 - [dead-replica-stops-expiry](dead-replica-stops-expiry.md) ([script](../../checks/regressions/tables/dead-replica-stops-expiry.md))
 - dotted-as-number-has-no-origin ([script](../../checks/regressions/senders/dotted-as-number-has-no-origin.md))
 - [duplicate-replies-count-as-pings](duplicate-replies-count-as-pings.md) ([script](../../checks/regressions/connectors/duplicate-replies-count-as-pings.md))
+- [empty-entry-drops-a-traceroute](empty-entry-drops-a-traceroute.md) ([script](../../checks/regressions/senders/empty-entry-drops-a-traceroute.md))
 - [far-duplicates-count-as-pings](far-duplicates-count-as-pings.md) ([script](../../checks/regressions/connectors/far-duplicates-count-as-pings.md))
 - [fping-loop-counts-twice](fping-loop-counts-twice.md)
 - [full-spool-is-never-sent](full-spool-is-never-sent.md) ([script](../../checks/regressions/senders/full-spool-is-never-sent.md))
@@ -783,6 +785,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [listener-error-strands-batch](listener-error-strands-batch.md) ([script](../../checks/regressions/senders/listener-error-strands-batch.md))
 - [many-routes-lose-their-order](many-routes-lose-their-order.md) ([script](../../checks/regressions/senders/many-routes-lose-their-order.md))
 - [named-site-leaves-a-spool-behind](named-site-leaves-a-spool-behind.md) ([script](../../checks/regressions/connectors/named-site-leaves-a-spool-behind.md))
+- [nested-rtt-counts-as-lost](nested-rtt-counts-as-lost.md) ([script](../../checks/regressions/senders/nested-rtt-counts-as-lost.md))
 - [noexec-tmp-silences-remote-write](noexec-tmp-silences-remote-write.md) ([script](../../checks/regressions/connectors/noexec-tmp-silences-remote-write.md))
 - [number-kills-agent-on-pipe](number-kills-agent-on-pipe.md) ([script](../../checks/regressions/senders/number-kills-agent-on-pipe.md))
 - [old-rows-hold-up-live-ones](old-rows-hold-up-live-ones.md) ([script](../../checks/regressions/senders/old-rows-hold-up-live-ones.md))

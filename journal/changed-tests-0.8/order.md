@@ -6,3 +6,4 @@
 | `RouteLogTest`, `FeedsTest.aReplayForgetsARouteOnlyOnceItsWithdrawalIsPlayed`, one call in `ClientTest` | Their calls have a further argument | A route and a row now have a time. Nothing that they assert has changed. |
 | One call in `ParcelWriterTest` | A further argument | `Parcel.settle` takes the present time. |
 | `benchmarks/collectors/push.py` | Each sender has its own series | Two that sent in one millisecond would now be repeats, and cost less. |
+| `FeedsTest.aTracerouteGivesARowForEachPacketThatWasSent` | Its input has an empty entry too | It must give the same rows. |

@@ -137,6 +137,23 @@ class AgentTest {
                 .hasMessageContaining("no column rtt");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"r": [{"to": "::1", "rtt_us": 5}]}               | there is no column /r/0/rtt_us, and rtt_us is missing
+            {"r": [{"to": "::1", "more": {"rtt": 5}}]}        | there is no column /r/0/more, and rtt_us is missing
+            {"r": [{"to": "::1", "at": 1799145600}], "rtt_us": 5} | there is no column /r/0/at, and ts is missing
+            {"r": [{"to": "::1", "more": {}}], "rtt_us": 5}   |
+            {"r": [{"to": "::1"}, {"to": "::2"}]}             |
+            """)
+    void aFieldInsideAnObjectMakesNoOtherOfItsFieldsKnown(String line, String complaint) throws Exception {
+        Path file = Files.writeString(directory.resolve("input"), line);
+        if (complaint == null)
+            assertThat(print("jsonl", file, "--field=target=/r/0/to")).contains("::1");
+        else
+            assertThatThrownBy(() -> print("jsonl", file, "--field=target=/r/0/to"))
+                    .hasMessageContaining(complaint);
+    }
+
     @Test
     void aLineWithNoTimeMayHaveAFurtherFieldUnlessThatCouldBeItsTime() throws Exception {
         String line = "{\"target\": \"::1\", \"rtt_us\": 7, %s}";

@@ -131,7 +131,7 @@ class FeedsTest {
         var printed = print("atlas-traceroute", """
                 {"type":"traceroute","prb_id":7,"timestamp":1799145600,"endtime":1799145604,"dst_addr":"192.0.2.9","result":[
                  {"hop":1,"result":[{"from":"10.0.0.1","rtt":1.5},{"from":"10.0.0.1","rtt":1.6,"dup":true},{"x":"*"}]},
-                 {"hop":2,"result":[{"from":"10.0.0.1","late":1},{"error":"sendto failed"},{"from":"10.0.0.2","err":"N","rtt":3}]},
+                 {"hop":2,"result":[{"from":"10.0.0.1","late":1},{},{"error":"sendto failed"},{"from":"10.0.0.2","err":"N","rtt":3}]},
                  {"hop":3,"error":"sendto failed: Network is unreachable"}]}
                 {"type":"traceroute","prb_id":8,"timestamp":1799145600,"result":[{"error":"name resolution failed"}]}
                 """);

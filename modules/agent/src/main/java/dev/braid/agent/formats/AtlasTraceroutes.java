@@ -41,6 +41,8 @@ public final class AtlasTraceroutes implements Format {
             for (JsonNode packet : Records.list(hop, "result").toList()) {
                 // A late reply belongs to an earlier packet, which is listed as lost.
                 if (packet.has("dup") || packet.has("late") || packet.has("error")) continue;
+                // A probe leaves an entry empty when it drops a stray reply.
+                if (packet.isObject() && packet.isEmpty()) continue;
                 var row = new ArrayList<>(AtlasResults.packet(millis, target, packet));
                 row.add(number);
                 row.add(

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +33,12 @@ public final class JsonLines implements Format {
     private final TextValues values;
 
     private final Map<String, FieldPath> paths = new HashMap<>();
+
+    /** What the paths lead through, within a record. */
+    private final Set<JsonPointer> enteredObjects = new LinkedHashSet<>();
+
+    /** Those, and what the paths lead to. */
+    private final Set<JsonPointer> onPaths = new HashSet<>();
 
     /** Since midnight, in the unit of its Avro schema. */
     record TimeOfDay(long count) {}
@@ -62,6 +70,11 @@ public final class JsonLines implements Format {
     /** @param fieldsOfColumns for some columns, another field's name or a JSON Pointer */
     public JsonLines(Schema schema, TextValues values, Map<String, String> fieldsOfColumns) {
         fieldsOfColumns.forEach((column, field) -> paths.put(column, FieldPath.of(field)));
+        for (FieldPath path : paths.values())
+            for (JsonPointer at = path.pointer; !at.matches(); at = at.head()) {
+                onPaths.add(at);
+                if (!at.equals(path.pointer)) enteredObjects.add(at);
+            }
         this.schema = schema;
         this.values = values;
     }
@@ -106,16 +119,29 @@ public final class JsonLines implements Format {
         return value.isContainerNode() || UnknownFields.couldBeTime(value.asText());
     }
 
+    /** Throws if a field that fills no column may have been meant for this one: in the record, or beside one that a path leads to. */
+    private void checkLeftOut(Field column, JsonNode record, Sink sink) {
+        for (Map.Entry<String, JsonNode> other : record.properties())
+            if (isUnknown(other.getKey()) && couldBeFor(column, other.getKey(), other.getValue(), sink))
+                throw new MalformedException(UnknownFields.complaint(other.getKey(), column.name()));
+        for (JsonPointer object : enteredObjects)
+            for (Map.Entry<String, JsonNode> other : record.at(object).properties()) {
+                JsonPointer field = object.appendProperty(other.getKey());
+                boolean isForTime = column.name().equals("ts");
+                if (!onPaths.contains(field)
+                        && !(isForTime && other.getValue().isContainerNode())
+                        && couldBeFor(column, other.getKey(), other.getValue(), sink))
+                    throw new MalformedException(UnknownFields.complaint(field.toString(), column.name()));
+            }
+    }
+
     private @Nullable Object value(JsonNode object, Field field, Sink sink) {
         FieldPath path = paths.get(field.name());
         JsonNode value = path != null ? path.in(object) : object.path(field.name());
         if (value.isMissingNode()
                 && path == null
                 && !field.added()
-                && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
-            for (Map.Entry<String, JsonNode> other : object.properties())
-                if (isUnknown(other.getKey()) && couldBeFor(field, other.getKey(), other.getValue(), sink))
-                    throw new MalformedException(UnknownFields.complaint(other.getKey(), field.name()));
+                && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name())) checkLeftOut(field, object, sink);
         if (value.isContainerNode()) throw new MalformedException(field.name() + " must be a single value");
         if (value.isMissingNode() || value.isNull()) return null;
         if (value instanceof POJONode held && held.getPojo() instanceof Instant time)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +49,23 @@ public final class Samples {
             row.add(
                     labelsOfColumns.get(field.name()) instanceof String label
                             ? valueOf(field, labels.get(label))
-                            : switch (field.name()) {
+                            : switch (field.name().toLowerCase(Locale.ROOT)) {
                                 case "ts" -> millis;
                                 case "metric" -> metric;
                                 case "value" -> finite(value);
-                                default -> valueOf(field, labels.get(field.name()));
+                                default -> valueOf(field, labelOf(field.name(), labels));
                             });
         row.add(id.series());
         return row;
+    }
+
+    /** A column's case doesn't matter in SQL, so any spelling does if none is the same. */
+    private static @Nullable String labelOf(String column, Map<String, String> labels) {
+        if (labels.get(column) instanceof String same) return same;
+        String least = null;
+        for (String name : labels.keySet())
+            if (name.equalsIgnoreCase(column) && (least == null || name.compareTo(least) < 0)) least = name;
+        return least == null ? null : labels.get(least);
     }
 
     /** A site takes no other, and would reject the row only after its sender had been told that it is saved. */
