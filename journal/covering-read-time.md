@@ -53,6 +53,7 @@ They were compared on paper, and only the chosen ones were built.
 ## Costs
 
 - A Kafka agent commits four times a second while its topic is quiet, where it was two, and eight while it is busy, where it was ten. Each parcel also asks for the partitions' ends.
+- Parcels declare no span, since a commit comes before each. So a dead Kafka or pushed agent holds a window for about a second, and not half of one.
 - A pause of the brokers now holds windows for the agent's lease, and then marks them. Before, they came on time and empty.
 - One partition with no leader stops the reading of all.
 - A row that waits behind a record whose timestamp is over 5 s too late, but not in the future, can be late in a window that waited.

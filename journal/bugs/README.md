@@ -780,6 +780,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [killed-fping-hides-next-run](killed-fping-hides-next-run.md)
 - [known-k22-cumulative-fping](known-k22-cumulative-fping.md)
 - [known-n10-expired-samples-get-204](known-n10-expired-samples-get-204.md)
+- [known-n20-reset-after-a-kill](known-n20-reset-after-a-kill.md)
+- [known-n56-saved-batch-back-in-the-spool](known-n56-saved-batch-back-in-the-spool.md)
 - [last-loss-of-a-report-counts-as-a-reply](last-loss-of-a-report-counts-as-a-reply.md)
 - [leftovers-are-late-with-exit-0](leftovers-are-late-with-exit-0.md) ([script](../../checks/regressions/senders/leftovers-are-late-with-exit-0.md))
 - [listener-error-strands-batch](listener-error-strands-batch.md) ([script](../../checks/regressions/senders/listener-error-strands-batch.md))
@@ -828,6 +830,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [second-mention-passes-for-a-duplicate](second-mention-passes-for-a-duplicate.md) ([script](../../checks/regressions/connectors/second-mention-passes-for-a-duplicate.md))
 - [sigquit-loses-a-quiet-run](sigquit-loses-a-quiet-run.md)
 - [slip-in-site-blocks-later-runs](slip-in-site-blocks-later-runs.md) ([script](../../checks/regressions/senders/slip-in-site-blocks-later-runs.md))
+- [slow-clock-skips-kafka-records](slow-clock-skips-kafka-records.md)
 - [slow-handshake-passes-for-a-dead-node](slow-handshake-passes-for-a-dead-node.md)
 - [slow-receipts-starve-a-writer](slow-receipts-starve-a-writer.md)
 - small-site-agent-refused-after-one-replacement ([script](../../checks/regressions/senders/small-site-agent-refused-after-one-replacement.md))

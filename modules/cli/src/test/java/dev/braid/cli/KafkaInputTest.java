@@ -194,7 +194,14 @@ class KafkaInputTest {
             Thread.sleep(12_000);
             for (int node = 0; node < 3; node++) site.signal(node, "CONT");
             awaitSaved(agent);
-            assertThat(saved(0)).containsExactly(2);
+            long ahead = System.currentTimeMillis() + 60_000;
+            String row = "{\"ts\": " + ahead + ", \"target\": \"192.0.2.7\", \"rtt_us\": 3}";
+            producer.send(new ProducerRecord<>("pings", 0, ahead, null, row)).get();
+            send(0, row);
+            awaitSaved(agent);
+            assertThat(saved(0))
+                    .as("a row is bad only if it is ahead of its record too")
+                    .containsExactly(2, 3);
             assertThat(directory.resolve("all.jsonl")).content().containsPattern("\"v\": ?77");
         }
     }

@@ -76,12 +76,18 @@ public final class BatchSender {
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        siteName.await(trouble);
-        return Objects.requireNonNull(queueOf(batch.source(), unpaced, true).send(batch, () -> true, trouble))
-                .receipt();
+        return Objects.requireNonNull(sendUnpaced(() -> true, batch, trouble)).receipt();
     }
 
-    /** The same for a writer's batch. It gives up with null once the batch may no longer leave. */
+    /** The same, but it gives up with null once the batch may no longer leave. */
+    @Nullable
+    Answer sendUnpaced(BooleanSupplier mayLeave, Batch batch, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
+        siteName.await(trouble);
+        return queueOf(batch.source(), unpaced, true).send(batch, mayLeave, trouble);
+    }
+
+    /** The same for a {@link StreamWriter}'s batch, or a carrier's. */
     @Nullable
     Answer sendWhile(BooleanSupplier mayLeave, Backlog.Lane lane, Batch batch, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {

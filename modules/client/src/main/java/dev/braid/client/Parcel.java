@@ -208,8 +208,7 @@ public final class Parcel {
     long sendRecent(StreamWriter.Listener listener) throws RefusedException, InterruptedException {
         Batch batch = recentParts.size() == 1 ? recentParts.getFirst() : Batch.relaying(recentParts);
         try {
-            Answer answer =
-                    Objects.requireNonNull(sender.sendWhile(() -> true, Backlog.Lane.LIVE, batch, listener::delayed));
+            Answer answer = Objects.requireNonNull(sender.sendUnpaced(() -> true, batch, listener::delayed));
             tell(listener, recentParts, answer.receiptsOf(recentParts));
             return answer.receipt().openFrom();
         } catch (RefusedException refusal) {

@@ -103,7 +103,7 @@ public final class ParcelWriter implements Closeable {
         spool.forgetPacked();
         var changes = new Semaphore(0);
         try (var leftovers = new SpoolSender(spool, sender, listener, changes::release)) {
-            leftovers.askWith(Long.MAX_VALUE);
+            leftovers.allowOverlapsUntil(Long.MAX_VALUE);
             leftovers.start();
             while (spool.bytes() > 0 && !leftovers.isStopped()) changes.acquire();
             if (leftovers.failure() instanceof IOException failure) throw failure;
@@ -251,11 +251,7 @@ public final class ParcelWriter implements Closeable {
         long began = System.nanoTime();
         Batch last = Batch.of(source, from, from + 1, true, new Rows(sender.schema));
         try {
-            if (sender.sendWhile(
-                            () -> System.nanoTime() - began < patience.toNanos(),
-                            Backlog.Lane.LIVE,
-                            last,
-                            listener::delayed)
+            if (sender.sendUnpaced(() -> System.nanoTime() - began < patience.toNanos(), last, listener::delayed)
                     == null) return;
         } catch (RefusedException refusal) {
             // A successor has covered that time, or it has expired.

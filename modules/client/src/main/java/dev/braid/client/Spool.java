@@ -50,7 +50,7 @@ class Spool implements AutoCloseable {
     /** Release 0.6 committed a batch of Kafka's records by naming it in this file, and gave it its name only then. */
     private static final String BOOKMARK = "bookmark";
 
-    private static final Pattern SPAN = Pattern.compile("[0-9]{16}-([0-9]{16})\\.");
+    private static final Pattern SPAN = Pattern.compile("([0-9]{16})-([0-9]{16})\\.");
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
@@ -156,7 +156,16 @@ class Spool implements AutoCloseable {
 
     static long untilOf(Path file) {
         Matcher span = SPAN.matcher(file.getFileName().toString());
-        return span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
+        return span.lookingAt() ? Long.parseLong(span.group(2)) : 0;
+    }
+
+    /** Where the writer's oldest unsent batch begins, or the greatest time. */
+    long unsentFrom() throws IOException {
+        for (Path file : unsentIn(directory)) {
+            Matcher span = SPAN.matcher(file.getFileName().toString());
+            if (!isCarried(file) && span.lookingAt()) return Long.parseLong(span.group(1));
+        }
+        return Long.MAX_VALUE;
     }
 
     static boolean isUnsent(Path file) {

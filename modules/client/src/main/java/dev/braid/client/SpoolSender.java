@@ -22,8 +22,7 @@ final class SpoolSender implements AutoCloseable {
     private boolean started;
     private volatile boolean stopped;
     private volatile long awaitedUntil = Long.MIN_VALUE;
-    private volatile long questionUntil = Long.MIN_VALUE;
-    private volatile long coveredAtSite;
+    private volatile long earlierRunsUntil = Long.MIN_VALUE;
     private volatile @Nullable IOException failure;
 
     /** @param onChange runs whenever a file is settled or sending stops */
@@ -42,14 +41,9 @@ final class SpoolSender implements AutoCloseable {
             threads.execute(this::deliverAll);
     }
 
-    /** An empty batch that ends here asks how far the site has the last run's, so a 409 is its answer. Leftovers may have asked too. */
-    void askWith(long until) {
-        questionUntil = until;
-    }
-
-    /** That answer, or zero. */
-    long coveredAtSite() {
-        return coveredAtSite;
+    /** An earlier run's empty batch is needless if the site has that time already. Release 0.7 left such questions in its spool. */
+    void allowOverlapsUntil(long until) {
+        earlierRunsUntil = until;
     }
 
     /** Why a batch was set aside, the listener failed, or sending has stopped. */
@@ -143,11 +137,10 @@ final class SpoolSender implements AutoCloseable {
         } catch (RefusedException refusal) {
             // An empty batch only ends a wait, and there is none if its time has expired, or a run's end is already
             // covered.
-            if (batch.until() == questionUntil) coveredAtSite = refusal.coveredUntil;
             boolean needless = batch.rowCount() == 0
                     && (batch.last()
                             ? refusal.status() == 409 || refusal.status() == 422
-                            : refusal.saysExpired() || (refusal.status() == 409 && batch.until() <= questionUntil));
+                            : refusal.saysExpired() || (refusal.status() == 409 && batch.until() <= earlierRunsUntil));
             if (!needless) throw refusal;
         }
         return true;

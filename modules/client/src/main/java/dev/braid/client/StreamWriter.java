@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.Flushable;
@@ -12,8 +13,12 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -91,14 +96,13 @@ public final class StreamWriter implements AutoCloseable {
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
             claimSpool();
-            spoolSender.askWith(spool.coveredUntil() + 1);
+            spoolSender.allowOverlapsUntil(spool.coveredUntil() + 1);
             if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             times.follow(open.from());
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
-            // A backlog must not leave before the new run has begun, and shows about where the last one ended.
-            if (wasKilled && spool.bytes() == 0) findEndOfLastRun();
+            if (wasKilled) findEndOfLastRun(listener);
             long start;
             // The end of the last run must not leave alone, or the site would not wait for this one.
             synchronized (this) {
@@ -131,14 +135,25 @@ public final class StreamWriter implements AutoCloseable {
         }
     }
 
-    /** After a power loss, the site may have later batches than the spool remembers. */
-    private void findEndOfLastRun() throws IOException {
-        long until = open.from() + 1;
-        cut(until, false);
-        spoolSender.start();
-        await(() -> spool.backlog.settledUntil() >= until || failure() != null, ASKING_PATIENCE);
-        long covered = spoolSender.coveredAtSite();
-        if (covered > until && covered <= clock.millis()) open.startAt(covered);
+    /**
+     * After a power loss, the site may have later batches than the spool remembers. It says so when it refuses a batch of time that is
+     * saved already. The backlog itself must not leave before the new run has begun.
+     */
+    private void findEndOfLastRun(Listener listener) throws IOException {
+        long saved = Math.min(open.from(), spool.unsentFrom());
+        Batch question = Batch.of(open.source, saved - 2, saved, false, new Rows(sender.schema));
+        Future<Receipt> answer = cutter.submit(() -> sender.send(question, listener::delayed));
+        try {
+            answer.get(ASKING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            long covered = e.getCause() instanceof RefusedException refusal ? refusal.coveredUntil : 0;
+            if (covered > open.from() && covered <= clock.millis()) open.startAt(covered);
+        } catch (TimeoutException _) {
+            answer.cancel(true);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
     }
 
     /** A backlog that has filled the disk must leave before a new run can begin. */

@@ -3,6 +3,7 @@ package dev.braid.agent.kafka;
 import dev.braid.wire.MalformedException;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,10 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
             Checkpoint committed, @Nullable Checkpoint spooled, String cluster, String topicId, TopicOptions options) {
         boolean hasOffsets = !committed.partitions().isEmpty();
         boolean isOwn = spooled != null
-                && (!hasOffsets || spooled.reader().equals(committed.reader()) || hasLostTakeOver(committed, spooled));
+                && (!hasOffsets
+                        || spooled.reader().equals(committed.reader())
+                        || hasLostTakeOver(committed, spooled)
+                        || isSetTo(committed, spooled, topicId));
         Checkpoint chosen = spooled != null && isOwn && knowsMore(spooled, committed) ? spooled : committed;
         String reader =
                 spooled != null && isOwn ? spooled.reader() : UUID.randomUUID().toString();
@@ -41,9 +45,24 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
         return !committed.reader().isEmpty() && committed.epoch() > 0 && spooled.epoch() > committed.epoch();
     }
 
+    /** Offsets that were set to where they stood have lost the label of a parcel that may be saved. */
+    private static boolean isSetTo(Checkpoint committed, Checkpoint spooled, String topicId) {
+        return committed.reader().isEmpty()
+                && !spooled.ends().isEmpty()
+                && spooled.topicId().equals(topicId)
+                && offsetsOf(committed).equals(offsetsOf(spooled));
+    }
+
+    private static Map<Integer, Long> offsetsOf(Checkpoint checkpoint) {
+        return checkpoint.partitions().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> each.getValue().offset()));
+    }
+
     private static boolean knowsMore(Checkpoint spooled, Checkpoint committed) {
         if (hasLostTakeOver(committed, spooled)) return true;
-        if (spooled.note() != null || committed.note() != null) return spooled.number() > committed.number();
+        // Under the newest note, a quiet partition may still have lost its last commit.
+        if (spooled.note() != null || committed.note() != null) return spooled.number() >= committed.number();
         // Earlier releases committed a second behind their spools, and not at all during a take-over.
         return !committed.state().equals("TAKING_OVER")
                 && committed.partitions().entrySet().stream()

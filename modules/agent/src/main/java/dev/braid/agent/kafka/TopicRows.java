@@ -171,10 +171,16 @@ final class TopicRows {
         long known =
                 step.recordMillis() < 0 ? parcel.packedMillis() : Math.min(step.recordMillis(), parcel.packedMillis());
         try {
-            feed.add(values, feed.timeOf(values, known), step.arrivedMillis(), parcel);
+            feed.add(values, timeOf(values, step.recordMillis(), known, parcel), step.arrivedMillis(), parcel);
         } catch (MalformedException e) {
             skip(step.partition(), step.to().offset(), e);
         }
+    }
+
+    /** A row that is no later than its record is its producer's present. If that is far ahead, the clock that is wrong may be the agent's. */
+    private long timeOf(List<@Nullable Object> values, long recordMillis, long otherwise, Parcel parcel) {
+        long own = feed.timeOf(values, otherwise), tolerance = OwnTimes.TOLERANCE_MILLIS;
+        return own <= recordMillis + tolerance ? Math.min(own, parcel.packedMillis() + tolerance) : own;
     }
 
     /** By its producer's clock, but not before the row's own time. A time that is far ahead tells nothing, and must hold no record back. */

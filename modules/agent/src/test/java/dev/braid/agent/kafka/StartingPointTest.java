@@ -125,6 +125,29 @@ class StartingPointTest {
         assertThat(offsetAfter(committed(inEpoch(6, "heir", 7)))).isEqualTo(7);
     }
 
+    @Test
+    void aSpoolKnowsAParcelThatOffsetsWereSetBefore() throws IOException {
+        Checkpoint before = inEpoch(5, "r", 7);
+        var open = new Checkpoint(
+                "id", "r", "READING", before.note(), before.partitions(), Map.of(0, new Place(9, 0, null)));
+        new SpooledCheckpoint("t", "g", open).write(spool);
+        assertThat(start(Map.of(0, new OffsetAndMetadata(7))).checkpoint()).isEqualTo(open);
+        assertThat(start(Map.of(0, new OffsetAndMetadata(3))).checkpoint().ends())
+                .isEmpty();
+    }
+
+    @Test
+    void aSpoolMakesUpForAQuietPartitionsLostCommit() throws IOException {
+        Checkpoint lost = inEpoch(5, "r", 2), newest = inEpoch(5, "r", 9);
+        Map<Integer, Place> places = Map.of(0, new Place(9, 0, null), 1, new Place(4, 0, null));
+        new SpooledCheckpoint("t", "g", new Checkpoint("id", "r", "READING", newest.note(), places, Map.of()))
+                .write(spool);
+        assertThat(start(Map.of(0, committed(newest), 1, committed(lost)))
+                        .checkpoint()
+                        .partitions())
+                .isEqualTo(places);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "\"topic\":\"t\","})
     void theSpoolsOfEarlierReleasesGoOn(String topic) throws IOException {
