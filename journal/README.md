@@ -189,6 +189,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [backed-closes](backed-closes.md) | When a restarted member judges a closed window again |
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
 | [serials](serials.md) | Marks that judge each disk, and witnesses for the table trio |
+| [quick-restarts](quick-restarts.md) | A member that restarts within one boot needs only one peer |
 | [settled-leads](settled-leads.md) | The suspected losses and wrong answers, and what became of each |
 | [pushed-requests](pushed-requests.md) | Remote write, OTLP and Avro in the agent, and how a repeated request counts once |
 | [connectors-read-against-their-sources](connectors-read-against-their-sources.md) | What the agent, the sinks and the alert sender assume of other programs |

@@ -43,12 +43,25 @@ Most sites have three nodes. By the table, an epoch would leave 148 of their 150
 | The seat can't come back until the guest has copied a day's log | The leaver need not be whole, since [the other two copy from each other](heirs.md). |
 | A month of raw rows crosses the wide area | The two that stay keep those. |
 
+### Busy neighbours, and the site's own
+
+A review found two gaps by reading, and a tester showed the first. The search for a neighbour left out the site's own nodes, so a site with two trios lent nothing. They now come first.
+
+The rule of 70% refuses two machines that are 36% busy, though the manual sizes sites for 50%. These were weighed on paper.
+
+| Lend a busy node | Why, or why not |
+| --- | --- |
+| Always, after 60 s | Every long outage of one member would then overload a node of a sound site, to guard against a second death that seldom comes. |
+| **Once the trio has stopped for a dead fencer, with no further wait** | Built. A node with room is still preferred. The guest may be overloaded until the fencer returns, which its own trio outvotes. |
+
+That loan comes 30 s after the fencer's death, and [can't come sooner](#a-second-trio). So at half load, a site with no spare still stops if two members stay dead.
+
 ## The waits that remain
 
 **The first member is back, and a fencer is dead.** Three nodes can't end this alone. Let A go on with C, and then lose its disk while C dies and B returns. To A and B that looks like the restart of both fencers, which a fence exists to allow. Only a
 fourth party can tell the two apart, and then every restart beside a dead member would need it. The wait now takes two deaths within a minute, or a region with no node to lend.
 
-**A restart within 10 s of a death.** The restarted member can't show that its disk has all that it saved with the dead one. An earlier fence would shorten those 10 s, but every pause of that length would then risk the wait above. That price is not paid
+**A restart within 10 s of a death.** [Within one boot](quick-restarts.md) this no longer waits. Otherwise the restarted member can't show that its disk has all that it saved with the dead one. An earlier fence would shorten those 10 s, but every pause of that length would then risk the wait above. That price is not paid
 if the member's process is known to be gone, since it must merge from both anyway. So a member whose machine has ended its connection, and which stays silent for a second, is now fenced off at once. That covers crashes, but not power losses, and not members at other sites.
 In `scenarios/restart-after-crash.yaml` the fence stood 1.1 s after the kill, and the second member merged from the third alone, on an empty disk, with every answer right. That run missed its deadline: on a machine with three times as much work as cores, the new process took 39 s to get ready.
 

@@ -13,6 +13,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [known-n1-snapshots-lose-a-one-off](known-n1-snapshots-lose-a-one-off.md) ([script](../../checks/regressions/saving/known-n1-snapshots-lose-a-one-off.md))
 - [known-n2-table-trio-goes-back](known-n2-table-trio-goes-back.md) ([script](../../checks/regressions/saving/known-n2-table-trio-goes-back.md))
 - [marks-outgrow-the-header-limit](marks-outgrow-the-header-limit.md) ([script](../../checks/regressions/saving/marks-outgrow-the-header-limit.md))
+- [known-n28-restart-soon-after-a-power-loss](known-n28-restart-soon-after-a-power-loss.md) ([script](../../checks/regressions/saving/known-n28-restart-soon-after-a-power-loss.md))
+- [site-with-two-trios-lends-no-seat](site-with-two-trios-lends-no-seat.md) ([script](../../checks/regressions/saving/site-with-two-trios-lends-no-seat.md))
+- [stuck-fence-borrows-a-busy-node](stuck-fence-borrows-a-busy-node.md) ([script](../../checks/regressions/saving/stuck-fence-borrows-a-busy-node.md))
 - [hung-disk-unnoticed](hung-disk-unnoticed.md)
 - [lent-seat-puts-both-copies-on-one-machine](lent-seat-puts-both-copies-on-one-machine.md) ([script](../../checks/regressions/saving/lent-seat-puts-both-copies-on-one-machine.md))
 - [lost-and-found-in-a-log](lost-and-found-in-a-log.md)

@@ -186,11 +186,11 @@ final class Deposits {
                         .toList())
                 .filter(nodes -> !nodes.isEmpty())
                 .map(nodes -> nodes.get(place % nodes.size()))
-                .limit(trio.keepsTables() ? trio.members().size() : 1)
+                .limit(trio.members().size())
                 .toList();
     }
 
-    /** One of the nearest, or else the trio's own. */
+    /** One of the nearest, and the trio's own, for when that one is down. */
     private static Stream<Site> sitesFor(Topology topology, Trio trio, int place) {
         Site home = topology.site(trio.site());
         List<Site> near = topology.nearestTo(home).stream()

@@ -11,10 +11,12 @@ import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.recovery.Fencing;
 import dev.braid.ingest.recovery.Greeting;
 import dev.braid.ingest.recovery.HistoryMerge;
+import dev.braid.ingest.recovery.Lineage;
 import dev.braid.ingest.recovery.Recopying;
 import dev.braid.ingest.recovery.Recovery;
 import dev.braid.ingest.recovery.Refill;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.RestartNote;
 import dev.braid.wire.WireReader;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,7 @@ final class MemberRecovery {
     final Refill refill;
     final HistoryMerge history;
     final Fencing fencing;
+    final Lineage lineage;
     final Recovery recovery;
 
     private final MemberCore core;
@@ -43,6 +46,10 @@ final class MemberRecovery {
                 core.loop, core.self, core.name, on.calls, core.peers, core.store, core.ledger, core.reconciler);
         recopying = new Recopying(
                 core.loop, core.pulse, core.peers, core.store.log(), core.ledger, core.reconciler, history, refill);
+        String noteName = on.common.cluster().get() + " " + core.self + " " + core.name;
+        var note = new RestartNote(
+                core.platform.host().bootMemory(noteName, RestartNote.BYTES), core.store, core.loop.wallMillis());
+        lineage = new Lineage(core.self, core.peers, core.store, note);
         recovery = new Recovery(
                 core.loop,
                 core.peers,
@@ -55,12 +62,14 @@ final class MemberRecovery {
                 fencing,
                 refill,
                 recopying,
+                lineage,
                 on.common.doubtsCatalog()::get,
                 on::confirmCatalog);
     }
 
     void configure(Trio trio, Catalog catalog, long newestPlan) {
         isHeir = core.self.equals(trio.heir());
+        lineage.configure(trio.heir() != null);
         recovery.configure(new Recovery.Brief(
                 trio.members(),
                 isHeir,
@@ -82,6 +91,7 @@ final class MemberRecovery {
             case PROVENANCE -> refill.provenance.receive(peer, in);
             case HIGH_WATER -> refill.highWater.receive(peer, in);
             case OLD_DISKS -> refill.oldDisks.receive(peer, in);
+            case LINEAGE -> lineage.receive(peer, in);
             case RECOPY -> recopying.receiveRequest(peer);
             case RECOPIED -> recopying.receiveAnswer(peer);
             default -> throw new IllegalArgumentException(item + " is no part of recovery");
@@ -98,6 +108,7 @@ final class MemberRecovery {
         refill.oldDisks.step();
         fencing.step(recovery.needsFence());
         recovery.step();
+        lineage.step(recovery.isReady(), isWhole());
         refill.step(recovery.isReady());
     }
 

@@ -184,6 +184,7 @@ final class TrioMember implements TrioPeer.Handler {
         sealed.retire();
         retention.retire();
         audit.retire();
+        recovering.lineage.retire();
         indexRoom.set(0);
     }
 
@@ -366,7 +367,7 @@ final class TrioMember implements TrioPeer.Handler {
                 saving.receive(peer, item, in);
             case POLL, LEASES, JUDGED, SLOW_ANSWER, HEADS_UP, HOLDING, SOURCE, RELEASE, RELEASE_GONE ->
                 closing.receive(peer, item, in);
-            case GREETING, FENCE, REACH, PROVENANCE, HIGH_WATER, OLD_DISKS, RECOPY, RECOPIED ->
+            case GREETING, FENCE, REACH, PROVENANCE, HIGH_WATER, OLD_DISKS, LINEAGE, RECOPY, RECOPIED ->
                 recovering.receive(peer, item, in);
             case ACCEPTOR_STATE -> core.agreement.receiveAcceptorState(peer, in);
             case DECIDED -> core.agreement.receiveDecided(peer, in.varint(), Seal.read(in));

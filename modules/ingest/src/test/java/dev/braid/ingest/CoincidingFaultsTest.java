@@ -6,6 +6,7 @@ import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Receipts and deadlines, when two things go wrong at once. */
@@ -113,14 +114,23 @@ class CoincidingFaultsTest {
     }
 
     @Test
+    void aMemberThatDiesWhileARestartedOneMergesItsHistoryStopsNoExport() {
+        exportAfterADeathDuringAMerge(Machine::kill);
+    }
+
+    @Test
     @ExpectedToFail(
             because = "Its disk may be an old one, and the dead member may have the only copy of what it lacks",
             with = "the export")
-    void aMemberThatDiesWhileARestartedOneMergesItsHistoryStopsNoExport() {
+    void norOneThatDiesWhileARebootedOneDoes() {
+        exportAfterADeathDuringAMerge(Machine::losePower);
+    }
+
+    private void exportAfterADeathDuringAMerge(Consumer<Machine> end) {
         site.follows = false;
         site.addProbes(6, false);
         long window = site.run(10_000).window();
-        site.run(90_000).machine(0).kill();
+        end.accept(site.run(90_000).machine(0));
         site.machine(0).start();
         site.world.runUntil(() -> site.ingest(0).ready(), Duration.ofSeconds(5));
         site.machine(1).kill();

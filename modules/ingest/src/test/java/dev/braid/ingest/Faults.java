@@ -23,6 +23,7 @@ final class Faults {
     private boolean churning;
     private boolean longAbsences;
     private boolean handingOver;
+    private boolean restarting;
     private Mover mover;
 
     Faults(TestSite site) {
@@ -51,6 +52,7 @@ final class Faults {
         long meanGap = random.nextLong(500, 5000);
         for (long end = site.world.millis() + millis; site.world.millis() < end; ) {
             site.run(random.nextLong(2 * meanGap));
+            if (restarting && random.nextBoolean()) restartBesideADeadMember();
             if (longAbsences && random.nextInt(3) == 0) loseAMemberForLong();
             inject(
                     random.nextInt(site.ids.size()),
@@ -110,6 +112,25 @@ final class Faults {
                 site.world.after(Duration.ofMillis(soon + random.nextLong(20)), () -> site.handOver(member));
         }
         site.run(random.nextLong(300));
+    }
+
+    Faults withQuickRestarts() {
+        restarting = true;
+        return this;
+    }
+
+    /** The third has often missed what the two last saved. The one that restarts may be on a snapshot from a moment before. */
+    private void restartBesideADeadMember() {
+        int dead = random.nextInt(3), node = (dead + 1 + random.nextInt(2)) % 3;
+        backups.put(node, site.machine(node).disk().copy());
+        long apartMillis = random.nextLong(700);
+        if (random.nextBoolean()) during(apartMillis, () -> site.isolate(3 - dead - node), site::heal);
+        site.run(apartMillis);
+        during(random.nextLong(1000, 9000), site.machine(dead)::losePower, site.machine(dead)::start);
+        site.run(random.nextLong(random.nextBoolean() ? 10 : 1000));
+        Runnable end = random.nextInt(3) == 0 ? () -> harmDisk(node) : site.machine(node)::kill;
+        during(random.nextLong(500), end, site.machine(node)::start);
+        site.run(random.nextLong(3000));
     }
 
     Faults withLongAbsences() {

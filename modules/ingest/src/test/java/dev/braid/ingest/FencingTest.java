@@ -132,6 +132,7 @@ class FencingTest {
     @ValueSource(booleans = {false, true})
     void aFencerThatDiesIsReplacedOrOverridden(boolean replaced) {
         site.machine(1).kill();
+        site.machine(2).losePower();
         site.machine(2).start();
         assertThat(site.run(5000).warnings(0)).contains("ingest-fence-stuck");
         if (replaced) {
@@ -214,6 +215,7 @@ class FencingTest {
         // It would show the loss, and so stop the export.
         site.isolate(3);
         site.machine(0).kill();
+        site.machine(2).losePower();
         site.machine(2).start();
         for (int node = 1; node < 3; node++)
             assertThat(site.run(5000).stopWaiting(node)).containsExactly(site.ids.get(0));

@@ -60,6 +60,13 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("handing seed " + seed, () -> handOver(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> everyPromiseHoldsAroundQuickRestarts() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
+                .mapToObj(seed -> DynamicTest.dynamicTest("restarting seed " + seed, () -> restart(seed)));
+    }
+
     @Test
     void twoSuccessorsGoOnWithoutAMemberThatHasJustDied() {
         var site = new TestSite(1).start();
@@ -107,6 +114,16 @@ class RandomFaultsTest {
     static void handOver(long seed) {
         var site = new TestSite(seed);
         Faults faults = new Faults(site).withHandovers();
+        if (seed % 3 == 0) faults.withRaces();
+        if (seed % 4 == 0) faults.withLongAbsences();
+        faults.runFor(60_000);
+        Promises.check(site);
+        assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+    }
+
+    static void restart(long seed) {
+        var site = new TestSite(seed);
+        Faults faults = new Faults(site).withQuickRestarts();
         if (seed % 3 == 0) faults.withRaces();
         if (seed % 4 == 0) faults.withLongAbsences();
         faults.runFor(60_000);

@@ -1,5 +1,7 @@
 package dev.braid.platform;
 
+import java.nio.ByteBuffer;
+
 /** The machine under a node, and its further cores. */
 public interface Host {
     Hardware hardware();
@@ -7,6 +9,12 @@ public interface Host {
     Uptime uptime();
 
     Releases releases();
+
+    /**
+     * Memory that the next process to ask for this name on this machine finds as it was left. It lies on no volume. After a boot it is all
+     * zeros, and it may be at any other start.
+     */
+    ByteBuffer bootMemory(String name, int bytes);
 
     /** From so much work on, a loop should share it with others. Each costs some CPU, so lighter work stays on one. */
     int heavyMicrosPerSecond();

@@ -153,6 +153,47 @@ class TriosTest extends TrioScenario {
     }
 
     @Test
+    void soDoesOneWhoseOtherNodesAreASecondTrio() {
+        startWith(2);
+        IntStream.range(0, 6).forEach(this::probe);
+        long from = Windows.of(world.millis());
+        List<Trio> founded = site("s0").trios();
+        world.runFor(Duration.ofSeconds(10));
+        world.machine("s0-3").kill();
+        world.runFor(Duration.ofSeconds(80));
+        assertThat(cluster.topology.trio("s0").guests())
+                .singleElement()
+                .matches(node -> node.name().startsWith("s0-"));
+        world.machine("s0-2").kill();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+
+        world.machines().forEach(Machine::start);
+        await(() -> site("s0").trios().equals(founded));
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
+    void aTrioThatHasStoppedBorrowsEvenABusyNodeAsSoonAsItsFencerCanBeReplaced() {
+        startWith(2);
+        IntStream.range(0, 6).forEach(this::probe);
+        world.machines().forEach(machine -> machine.load = 0.5);
+        long from = Windows.of(world.millis());
+        world.runFor(Duration.ofSeconds(10));
+        world.machine("s0-3").kill();
+        world.runFor(Duration.ofSeconds(18));
+        world.machine("s0-2").kill();
+        world.machine("s0-3").start();
+        world.runFor(Duration.ofSeconds(45));
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+        world.machine("s0-2").start();
+        await(() -> cluster.topology.trio("s0").guests().isEmpty());
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
     void aMemberRestartsOnAnEmptyDiskSoonAfterAnothersCrash() {
         startWith(1);
         IntStream.range(0, 6).forEach(this::probe);

@@ -4,6 +4,7 @@ import dev.braid.platform.Hardware;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Uptime;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ public final class Machine {
     final Map<String, VirtualPath> pathsByAddress = new HashMap<>();
 
     long chargedNanos;
+    /** See {@link dev.braid.platform.Host#bootMemory}. */
+    public final Map<String, ByteBuffer> bootMemory = new HashMap<>();
+
     private final World world;
     private final String name;
     private final SplittableRandom random;
@@ -106,6 +110,7 @@ public final class Machine {
         disk.losePower();
         bootedNanos = world.nanos();
         boots++;
+        bootMemory.clear();
     }
 
     public void pause() {

@@ -7,6 +7,7 @@ import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Releases;
 import dev.braid.platform.Uptime;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +36,11 @@ final class VirtualHost implements Host {
     @Override
     public Releases releases() {
         return machine.releases;
+    }
+
+    @Override
+    public ByteBuffer bootMemory(String name, int bytes) {
+        return machine.bootMemory.computeIfAbsent(name, _ -> ByteBuffer.allocate(bytes));
     }
 
     /** So that little traffic tests as much as a lot would. */

@@ -15,12 +15,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lends the seat of a trio's dead member to a spare node of its site, or else to a node of a site nearby, before a second death can stop
+ * Lends the seat of a trio's dead member to a spare node of its site, or else to the nearest node that has room, before a second death can stop
  * the trio. {@link Reseating} gives it back when the member returns. The table trio takes a spare from any site, for good. See
  * journal/lent-seats.md.
  */
@@ -47,9 +48,10 @@ final class TrioRepairs {
     static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
+                boolean hasStopped = isLostFencer(trio, member, view);
                 if (trio.heir() != null
                         || view.silentNanos(member) < (trio.keepsTables() ? TABLE_DEAD_NANOS : DEAD_NANOS)
-                        || !(isFencedOff(trio, member, view) || isLostFencer(trio, member, view))) continue;
+                        || !(isFencedOff(trio, member, view) || hasStopped)) continue;
                 List<NodeId> staying = trio.members().stream()
                         .filter(other -> !other.equals(member))
                         .toList();
@@ -64,8 +66,8 @@ final class TrioRepairs {
                                 .findFirst()
                                 .orElse(null)
                         : spare(state, trio, staying, fit);
-                if (heir == null && !trio.keepsTables() && view.silentNanos(member) >= LONG_DEAD_NANOS)
-                    heir = neighbour(state, trio, view, fit);
+                if (heir == null && !trio.keepsTables() && (hasStopped || view.silentNanos(member) >= LONG_DEAD_NANOS))
+                    heir = neighbour(state, trio, view, fit, hasStopped);
                 if (heir == null) continue;
                 LOG.warn("{} is dead, so {} takes its seat in {}", member, heir, trio.name());
                 draft.topology = draft.topology.with(
@@ -125,32 +127,46 @@ final class TrioRepairs {
                 .orElse(null);
     }
 
-    /** The idlest node with room for the trio at the nearest site that has one. A site's batches never leave its region. */
-    private static @Nullable NodeId neighbour(ClusterState state, Trio trio, ClusterView view, Predicate<NodeId> fit) {
+    /**
+     * The idlest node with room for the trio at the nearest site that has one, which may be its own. A site's batches never leave its region.
+     *
+     * @param hasStopped then even a busy node is better than none
+     */
+    private static @Nullable NodeId neighbour(
+            ClusterState state, Trio trio, ClusterView view, Predicate<NodeId> fit, boolean hasStopped) {
         Site home = state.topology().site(trio.site());
-        return state.topology().nearestTo(home).stream()
+        List<NodeId> nodes = Stream.concat(Stream.of(home), state.topology().nearestTo(home).stream())
                 .filter(site -> site.region().equals(home.region()))
                 .filter(site -> !state.suspendedSites().contains(site.name()))
                 .flatMap(site -> site.nodes().stream().map(Node::id).sorted(Comparator.comparingDouble(view::load)))
                 .filter(node -> state.triosOf(node).stream()
                         .noneMatch(own -> own.guests().contains(node)
                                 && !(own.site().equals(trio.site()) && (own.retired() || trio.retired()))))
-                .filter(node -> fit.test(node) && hasRoom(node, trio, view))
+                .filter(node -> fit.test(node) && hasDiskFor(trio, node, view))
+                .toList();
+        return nodes.stream()
+                .filter(node -> hasCpuFor(trio, node, view))
                 .findFirst()
+                .or(() -> nodes.stream().filter(_ -> hasStopped).min(Comparator.comparingDouble(view::load)))
                 .orElse(null);
     }
 
     /** The log may take half of what is left, so that the node's own batches neither fill its disk nor go early. */
-    private static boolean hasRoom(NodeId node, Trio trio, ClusterView view) {
-        if (!(view.report(node) instanceof NodeReport own)) return false;
-        // Loads are those of whole machines, and the dead member's has carried this one before.
-        boolean inheritsCpu = trio.members().stream()
-                .anyMatch(member -> !view.isUp(member) && view.machineOf(member) == view.machineOf(node));
-        for (NodeId member : trio.members()) {
-            if (!(view.report(member) instanceof NodeReport theirs)) continue;
-            if (theirs.logSpace().usedBytes() > own.logSpace().spareBytes() / 2) return false;
-            if (!inheritsCpu && view.load(member) + view.load(node) > MOST_JOINT_LOAD) return false;
-        }
-        return true;
+    private static boolean hasDiskFor(Trio trio, NodeId node, ClusterView view) {
+        return view.report(node) instanceof NodeReport own
+                && trio.members().stream()
+                        .map(view::report)
+                        .filter(Objects::nonNull)
+                        .allMatch(theirs ->
+                                theirs.logSpace().usedBytes() <= own.logSpace().spareBytes() / 2);
+    }
+
+    /** Loads are those of whole machines, and the dead member's has carried this one before. */
+    private static boolean hasCpuFor(Trio trio, NodeId node, ClusterView view) {
+        if (trio.members().stream()
+                .anyMatch(member -> !view.isUp(member) && view.machineOf(member) == view.machineOf(node))) return true;
+        return trio.members().stream()
+                .filter(member -> view.report(member) != null)
+                .allMatch(member -> view.load(member) + view.load(node) <= MOST_JOINT_LOAD);
     }
 }

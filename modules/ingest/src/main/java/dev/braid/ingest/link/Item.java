@@ -50,6 +50,8 @@ public enum Item {
     HIGH_WATER(true),
     /** The serials that the sender skips, and the joint starts that it knows of. */
     OLD_DISKS(false),
+    /** Which processes the sender has inherited its log from, and which it has met of the receiver's. */
+    LINEAGE(false),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */

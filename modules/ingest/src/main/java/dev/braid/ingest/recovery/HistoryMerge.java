@@ -116,6 +116,11 @@ public final class HistoryMerge {
         mergedOnce[peer.slot()] = wholly;
     }
 
+    /** The start has forgotten nothing, so what is left to merge is only what any absence leaves. */
+    void lostNothing() {
+        mergedOnce[0] = mergedOnce[1] = true;
+    }
+
     void doWithout(TrioPeer peer) {
         mergedOnce[peer.slot()] = true;
         refill.doWithout(peer);

@@ -106,6 +106,7 @@ public final class Recovery {
     private final Fencing fencing;
     private final Refill refill;
     private final Recopying recopying;
+    private final Lineage lineage;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
 
@@ -143,11 +144,13 @@ public final class Recovery {
             Fencing fencing,
             Refill refill,
             Recopying recopying,
+            Lineage lineage,
             BooleanSupplier doubtsCatalog,
             Consumer<Consumer<Boolean>> catalogCheck) {
         this.catalogCheck = catalogCheck;
         this.doubtsCatalog = doubtsCatalog;
         this.recopying = recopying;
+        this.lineage = lineage;
         this.refill = refill;
         this.fencing = fencing;
         this.loop = loop;
@@ -343,6 +346,7 @@ public final class Recovery {
     public void greet(TrioPeer peer) {
         refill.tell(peer);
         refill.provenance.tell(peer);
+        lineage.tell(peer);
         refill.highWater.tell(peer);
         Votes votes = agreement.votes();
         new Greeting(brief.members, ledger.progress(), votes.backedBefore(), votes.undecided())
@@ -456,6 +460,7 @@ public final class Recovery {
 
     private void becomeReady() {
         enter(Phase.READY);
+        if (isSuccessor()) history.lostNothing();
         if (excuse == Excuse.SUCCESSOR) excuse = Excuse.NONE;
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", brief.members, ledger.sealedBefore());
@@ -627,7 +632,12 @@ public final class Recovery {
     }
 
     private boolean hasForgottenNothing() {
-        return excuse == Excuse.FOUNDER || (excuse == Excuse.SUCCESSOR && !store.mayHaveLostRecords());
+        return excuse == Excuse.FOUNDER || isSuccessor();
+    }
+
+    /** By a handover, or by a restart within one boot. */
+    private boolean isSuccessor() {
+        return (excuse == Excuse.SUCCESSOR || lineage.hasForgottenNothing()) && !store.mayHaveLostRecords();
     }
 
     /**

@@ -233,7 +233,7 @@ public final class Log {
 
     /** The listener runs before anything counts on the sync. */
     void onEachSync(Consumer<Segment> listener) {
-        syncListener = listener;
+        syncListener = syncListener.andThen(listener);
     }
 
     /** Begins a new segment at the next commit, so that this one can expire. */

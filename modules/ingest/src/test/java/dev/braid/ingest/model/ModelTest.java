@@ -163,6 +163,20 @@ class ModelTest {
     }
 
     @Test
+    void aRestartIsExcusedOnlyIfItHasForgottenNothing() {
+        var model = new RestartModel(EnumSet.allOf(RestartModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes).containsExactly("excused");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anExcuseIsStaleWithout(RestartModel.Rule rule) {
+        assertThat(new RestartModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
     void noSourceThatKeepsItsWordIsGivenUpOnAndNoOtherOutstaysItsLease() {
         var model = new LeaseModel(EnumSet.allOf(LeaseModel.Rule.class));
         assertThat(model.explore()).isNull();

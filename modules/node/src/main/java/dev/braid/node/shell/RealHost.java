@@ -9,18 +9,28 @@ import dev.braid.platform.Releases;
 import dev.braid.platform.Uptime;
 import dev.braid.wire.Digest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This machine, and the loops that a node has started on it for its shards. */
 public final class RealHost implements Host, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
+
     /** One loop holds about eight times as much, and shards take half a minute to get their share. */
     private static final int HEAVY_MICROS_PER_SECOND = 250_000;
 
-    private static final Path UPTIME = Path.of("/proc/uptime");
+    private static final Path UPTIME = Path.of("/proc/uptime"), SHARED_MEMORY = Path.of("/dev/shm");
 
     private final NettyLoop own;
     private final TcpConnections connections;
@@ -58,6 +68,29 @@ public final class RealHost implements Host, AutoCloseable {
     @Override
     public Releases releases() {
         return releases;
+    }
+
+    /** The file is written before it is mapped, since a full file system would otherwise end the process at the first store. */
+    @Override
+    public ByteBuffer bootMemory(String name, int bytes) {
+        Path file = SHARED_MEMORY.resolve("braid-" + Digest.of(name));
+        try (var channel = FileChannel.open(
+                file,
+                Set.of(
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        LinkOption.NOFOLLOW_LINKS),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            if (channel.size() < bytes) channel.write(ByteBuffer.allocate(bytes), 0);
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
+        } catch (IOException unusable) {
+            LOG.warn(
+                    "{} can't be used, so a restart of this node will need both of its trio's other members: {}",
+                    file,
+                    unusable.toString());
+            return ByteBuffer.allocate(bytes);
+        }
     }
 
     @Override
