@@ -45,6 +45,14 @@ It has no sender that could echo, and the tester's power cut came under a second
 A witness that takes over 300 ms is not waited for until it is prompt again. Two members that start together ask their witnesses before they seal, or consoles would get the lost window again in the meantime.
 Sites' trios don't wait, since a site that is cut off must go on.
 
+### Going on with the rows that are left
+
+My first form only cleared the alarm. A test with a join then showed a query that kept the lost row for good, since some of its replicas had run throughout. 0.7's order to go on from one disk had the same flaw.
+So members report the order, and the placer stops every query that reads such a table. A mend reads the table afresh. The catalog's mark for the trio moves past the loss in the same version, so that this happens once.
+
+With that, the order is also safe to allow when the catalog's mark is ahead of all three disks. There 0.7 had only `accept-loss`, which gave up every row for the sake of the last few.
+A site's trio still refuses, since consoles have had its lost windows.
+
 ## The model
 
 `SerialModel` has three members, two batches and three crashes, with any rollback. It finds both losses under 0.7's rules, and needs each of nine. I wrote it after the code.

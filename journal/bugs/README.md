@@ -12,6 +12,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - full-disks-refuse-shorter-retention ([script](../../checks/regressions/saving/full-disks-refuse-shorter-retention.md))
 - [known-n1-snapshots-lose-a-one-off](known-n1-snapshots-lose-a-one-off.md) ([script](../../checks/regressions/saving/known-n1-snapshots-lose-a-one-off.md))
 - [known-n2-table-trio-goes-back](known-n2-table-trio-goes-back.md) ([script](../../checks/regressions/saving/known-n2-table-trio-goes-back.md))
+- [query-keeps-a-row-that-its-table-lost](query-keeps-a-row-that-its-table-lost.md)
 - [marks-outgrow-the-header-limit](marks-outgrow-the-header-limit.md) ([script](../../checks/regressions/saving/marks-outgrow-the-header-limit.md))
 - [known-n28-restart-soon-after-a-power-loss](known-n28-restart-soon-after-a-power-loss.md) ([script](../../checks/regressions/saving/known-n28-restart-soon-after-a-power-loss.md))
 - [site-with-two-trios-lends-no-seat](site-with-two-trios-lends-no-seat.md) ([script](../../checks/regressions/saving/site-with-two-trios-lends-no-seat.md))

@@ -215,7 +215,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                 moves.put(trio.trio(), Seating.Step.PREPARED);
             for (NodeId node : trio.fenced()) fenced.put(trio.trio(), node);
         }
-        return new Seating(0, moves, fenced, new TreeMap<>(), List.of());
+        return new Seating(0, moves, fenced, new TreeMap<>(), List.of(), 0);
     }
 
     @Override

@@ -134,6 +134,11 @@ final class MemberRecovery {
         return Optional.ofNullable(fencing.liftAlone()).or(() -> Optional.ofNullable(recovery.stopWaiting()));
     }
 
+    /** See {@link Refill#lostBefore}. It is 0 once those windows have expired. */
+    long keptLostBefore() {
+        return refill.lostBefore() > core.ledger.oldestKept() ? refill.lostBefore() : 0;
+    }
+
     /** Whether a comparison with the peers could miss records of a window that were once on two disks. */
     boolean mayBeOnNoDisk(long window) {
         return window < core.reconciler.peersKeepFrom() - Ledger.LOOKBACK_WINDOWS
@@ -193,7 +198,7 @@ final class MemberRecovery {
                 .toList();
     }
 
-    /** The table trio has no high-water marks, since it could go on from such a loss only by giving up every row. */
+    /** The table trio has no high-water marks, since it has no senders. Its witnesses hear of each change. */
     private long marksCountFrom(Trio trio, Catalog catalog) {
         if (trio.keepsTables()) return Long.MAX_VALUE;
         return asAddedShard(trio, catalog) instanceof Shard shard ? shard.usedFromWindow() : 0;

@@ -13,15 +13,17 @@ import java.util.SortedMap;
  * @param lostMates for each trio whose fence it can't lift although the third is back, the other fencer. It holds all that the two saved.
  * @param newDisks the trios in which it has yet to get back what an earlier disk held
  * @param fenced for each of its trios that has a standing fence, the member that is shut out
+ * @param changesLostBefore an operator has had the table trio go on without what it may have saved before this kept window, or it is 0
  */
 public record Seating(
         long life,
         SortedMap<String, Step> moves,
         SortedMap<String, NodeId> fenced,
         SortedMap<String, NodeId> lostMates,
-        List<String> newDisks) {
+        List<String> newDisks,
+        long changesLostBefore) {
     public static final Seating NONE = new Seating(
-            0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap(), List.of());
+            0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap(), List.of(), 0);
 
     public enum Step {
         /** It has given its seat up, and could go on in it with no merge. */

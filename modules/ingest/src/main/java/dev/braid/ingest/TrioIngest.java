@@ -530,7 +530,10 @@ public final class TrioIngest implements Ingest {
             if (seat.lostMate() instanceof NodeId mate) lostMates.put(trio, mate);
             if (seat.hasNewDisk()) newDisks.add(trio);
         });
-        return new Seating(life, moves, fenced, lostMates, newDisks);
+        long changesLostBefore = seats.get(Topology.TABLES) instanceof Seat seat
+                ? seat.first().recovering.keptLostBefore()
+                : 0;
+        return new Seating(life, moves, fenced, lostMates, newDisks, changesLostBefore);
     }
 
     private void noteRequest() {

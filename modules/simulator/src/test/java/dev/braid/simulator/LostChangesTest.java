@@ -7,20 +7,24 @@ import dev.braid.platform.Warning;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Volumes of the table trio go back to snapshots from just before a change, and the placer has missed the stop. */
 class LostChangesTest extends TableScenario {
     private static final String LOST = "ingest-history-lost";
 
+    private static final String SUM = "CREATE OR REPLACE QUERY q AS SELECT SUM(k) AS n FROM t";
+
     private List<NodeId> members;
 
     @BeforeEach
     void fillATable() {
-        startScript("CREATE TABLE t (k BIGINT PRIMARY KEY); CREATE QUERY q AS SELECT SUM(k) AS n FROM t;", PLANNER);
+        startScript("CREATE TABLE t (k BIGINT PRIMARY KEY); " + SUM, PLANNER);
         members = cluster.catalog().topology().tableTrio().members();
         insert(1);
     }
@@ -49,19 +53,36 @@ class LostChangesTest extends TableScenario {
         assertThat(Requests.send(cluster, members.getFirst(), "GET tables/t/rows", "")
                         .status())
                 .isEqualTo(503);
-        assertThat(Requests.ok(
-                                cluster,
-                                members.getFirst(),
-                                "POST nodes/" + members.getLast() + "/stop-waiting?force=true",
-                                "")
-                        .toString())
-                .contains("what its trio's old disks have lost");
-        world.runFor(Duration.ofSeconds(15));
-        insert(100);
+        assertThat(goOnWithWhatIsLeft(SUM)).contains("what its trio's old disks have lost");
         assertThat(keysAfter(5)).isEqualTo(101);
         world.machines().forEach(Machine::losePower);
         world.machines().forEach(Machine::start);
         assertThat(keysAfter(30)).isEqualTo(101);
+    }
+
+    /** The join's replicas keep the rows, and some run throughout. The placer notes how far the trio is once a member has been away for long. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "30, false", "30, true"})
+    void afterThatOrderNoQueryKeepsALostRow(int secondsAway, boolean areEmpty) {
+        String join = "CREATE OR REPLACE QUERY q AS SELECT SUM(k) AS n FROM t"
+                + " LEFT JOIN (SELECT DISTINCT FAMILY(target) AS f FROM measurements) m ON m.f = t.k";
+        Requests.ok(cluster, members.getFirst(), "POST sql", join);
+        assertThat(keysAfter(15)).isEqualTo(1);
+        cluster.machine(members.getLast()).losePower();
+        var snapshots = members.stream()
+                .map(member -> cluster.machine(member).disk().copy())
+                .toList();
+        insert(10);
+        assertThat(keysAfter(3 + secondsAway)).isEqualTo(11);
+        for (int i = 0; i < 2; i++) {
+            cluster.machine(members.get(i)).losePower();
+            cluster.machine(members.get(i)).disk().restore(areEmpty ? Map.of() : snapshots.get(i));
+        }
+        members.forEach(member -> cluster.machine(member).start());
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(warningsOf(members.getFirst())).contains(LOST);
+        goOnWithWhatIsLeft(join);
+        assertThat(keysAfter(10)).isEqualTo(101);
     }
 
     @Test
@@ -103,6 +124,21 @@ class LostChangesTest extends TableScenario {
         world.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
         world.runFor(Duration.ofSeconds(20));
         return window;
+    }
+
+    /** Mends the query, adds a row, and returns the answer to the order. */
+    private String goOnWithWhatIsLeft(String query) {
+        NodeId node = members.getFirst();
+        String answer = Requests.ok(cluster, node, "POST nodes/" + node + "/stop-waiting?force=true", "")
+                .toString();
+        assertThat(world.runUntil(() -> newest().stoppedBecause() != null, Duration.ofSeconds(30)))
+                .isTrue();
+        assertThat(newest().stoppedBecause()).contains("the table trio has lost");
+        world.runFor(Duration.ofSeconds(10));
+        Requests.ok(cluster, node, "POST sql", query);
+        insert(100);
+        follow();
+        return answer;
     }
 
     private long insert(int key) {

@@ -176,7 +176,7 @@ final class ReportCodec {
                         (_, move) -> out.text(move.getKey()).u8(move.getValue().ordinal()));
         for (SortedMap<String, NodeId> nodes : List.of(seating.fenced(), seating.lostMates()))
             out.list(nodes.entrySet(), (_, trio) -> Fields.writeNode(out.text(trio.getKey()), trio.getValue()));
-        out.list(seating.newDisks(), WireWriter::text);
+        out.list(seating.newDisks(), WireWriter::text).varint(seating.changesLostBefore());
     }
 
     private static Seating readSeating(WireReader in) {
@@ -185,7 +185,8 @@ final class ReportCodec {
                 readMap(in, WireReader::text, _ -> in.oneOf(Seating.Step.values())),
                 readMap(in, WireReader::text, Fields::readNode),
                 readMap(in, WireReader::text, Fields::readNode),
-                in.list(WireReader::text));
+                in.list(WireReader::text),
+                in.varint());
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.Query;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -8,6 +9,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -28,6 +30,9 @@ final class SealMarks {
     /** A site that is cut off again may not have heard the one before. */
     private static final int KEPT_WORDS = 3;
 
+    private static final String LOST_CHANGES =
+            "it may have seen changes to a table that the table trio has lost. Replace it by its own text.";
+
     private final ClusterView view;
 
     /** How far each trio was when it last ran. Its members' reports forget that as they restart. */
@@ -43,8 +48,21 @@ final class SealMarks {
     void advance(ClusterState state, Draft draft) {
         draft.inputs.replaceAll(feed -> {
             Trio trio = draft.topology.trio(feed.trio());
-            return witnessed(advanced(feed, trio), trio);
+            return witnessed(advanced(pastLostChanges(feed, trio, state, draft), trio), trio);
         });
+    }
+
+    /** A replica that has run throughout would keep a row that the table has lost. The mark moves past the loss, so this happens once. */
+    private TrioInput pastLostChanges(TrioInput feed, Trio trio, ClusterState state, Draft draft) {
+        if (!trio.keepsTables()) return feed;
+        long lostBefore = 0;
+        for (NodeId member : trio.members())
+            if (view.report(member) instanceof NodeReport report)
+                lostBefore = Math.max(lostBefore, report.seating().changesLostBefore());
+        if (lostBefore <= feed.sealedBefore()) return feed;
+        for (Query version : state.running())
+            if (version.plan().readsKeyedTable()) Stops.note(state, draft, version.id(), LOST_CHANGES);
+        return feed.withSealedBefore(lostBefore);
     }
 
     private TrioInput advanced(TrioInput feed, Trio trio) {
@@ -63,7 +81,7 @@ final class SealMarks {
         return due ? feed.withSealedBefore(sealedAtTwo) : feed;
     }
 
-    /** A table trio that is behind its mark can go on only by giving up every row. */
+    /** The table trio's witnesses show a lost change, and a lost empty window is no reason to stop it. */
     private static boolean mayStopAt(long reported, TrioInput feed, Trio trio) {
         return !trio.keepsTables() && reported > feed.firstWindow() && reported >= feed.sealedBefore();
     }

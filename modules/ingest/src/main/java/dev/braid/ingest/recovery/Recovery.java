@@ -257,10 +257,16 @@ public final class Recovery {
 
     /** An operator's command: goes on with what old disks still hold. False unless a witness has shown them, and nothing worse. */
     public boolean keepWhatIsLeft() {
-        if (!hasTwoOldDisks() || keepsResealedWindows() || lacksSealedWindows() || hasLostTwoDisks()) return false;
+        if (!hasTwoOldDisks() && !lacksSealedWindows()) return false;
+        if (keepsResealedWindows() || mustGiveUpSealedWindows() || hasLostTwoDisks()) return false;
         LOG.warn("{} go on with what their old disks hold", brief.members);
-        refill.noteLostBefore(Math.max(refill.oldDisks.shownBefore(), Windows.of(peers.siteMillis()) + 1));
+        noteLossUntilNow();
         return true;
+    }
+
+    private void noteLossUntilNow() {
+        long known = Math.max(refill.oldDisks.shownBefore(), brief.sealedBefore);
+        refill.noteLostBefore(Math.max(known, Windows.of(peers.siteMillis())) + 1);
     }
 
     /** Whether a witness has shown a loss that no operator has accepted. */
@@ -311,9 +317,9 @@ public final class Recovery {
      * and returns it. Null unless that is what holds the merge or the exports up.
      */
     public @Nullable NodeId stopWaiting() {
-        if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
+        if (isBlank() && hasLostTwoDisks() && !mustGiveUpSealedWindows()) {
             excuse = Excuse.ONE_DISK;
-            refill.noteLostBefore(Windows.of(peers.siteMillis()) + 1);
+            noteLossUntilNow();
             refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
         }
@@ -611,7 +617,12 @@ public final class Recovery {
     private boolean lacksSealedWindows() {
         if (isReady() || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && !isGreeted(peer)) return false;
-        return reachedBefore() < brief.sealedBefore;
+        return Math.max(reachedBefore(), brief.keepsTables ? refill.lostBefore() : 0) < brief.sealedBefore;
+    }
+
+    /** No order seals a site's windows again. The table trio's earlier ones hold every row, so it may, and the queries that read it are stopped. */
+    private boolean mustGiveUpSealedWindows() {
+        return lacksSealedWindows() && !(brief.keepsTables && hasHistory(reachedBefore(), keptFrom()));
     }
 
     private long reachedBefore() {
