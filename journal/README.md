@@ -121,6 +121,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 
 | File | Subject |
 | --- | --- |
+| [quarantines](quarantines.md) | Proving that consoles agree from the catalog, and not from silence |
 | [catalog](catalog.md) | Agreeing on the catalog |
 | [inventory](inventory.md) | Knowing who has the last copy, and holding results for history |
 | [restores](restores.md) | Restores that can be run again, and undo nothing |

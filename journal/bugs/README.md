@@ -229,6 +229,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## A window has one answer, after any restart, replacement or mend
 
+- [known-n12-consoles-differ-without-force](known-n12-consoles-differ-without-force.md) ([script](../../checks/regressions/sites/known-n12-consoles-differ-without-force.md))
+- [recreated-reader-differs-beyond-a-cut](recreated-reader-differs-beyond-a-cut.md) ([script](../../checks/regressions/sites/recreated-reader-differs-beyond-a-cut.md))
 - [cut-off-feed-keeps-old-text](cut-off-feed-keeps-old-text.md)
 - [disputed-window-is-shown](disputed-window-is-shown.md)
 - [dropped-end-moves-before-given-windows](dropped-end-moves-before-given-windows.md)
@@ -351,6 +353,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## No input, and no content of the catalog, ends a node or stops its neighbours
 
+- [report-sorted-by-the-clock-ends-a-node](report-sorted-by-the-clock-ends-a-node.md) ([script](../../checks/regressions/placer/report-sorted-by-the-clock-ends-a-node.md))
 - [abandoned-explains-pile-up](abandoned-explains-pile-up.md) ([script](../../checks/regressions/isolation/abandoned-explains-pile-up.md))
 - [alerts-with-long-texts-end-nodes](alerts-with-long-texts-end-nodes.md) ([script](../../checks/regressions/placer/alerts-with-long-texts-end-nodes.md))
 - [braces-in-texts-pause-queries](braces-in-texts-pause-queries.md) ([script](../../checks/regressions/isolation/braces-in-texts-pause-queries.md))

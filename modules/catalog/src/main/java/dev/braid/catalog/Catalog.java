@@ -9,7 +9,9 @@ import dev.braid.operators.plan.Stage;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +41,48 @@ public record Catalog(
         List<KeyedTable> keyedTables,
         boolean spansMachines,
         long keptFromWindow,
-        List<PastAbsence> pastAbsences) {
+        List<PastAbsence> pastAbsences,
+        List<Quarantine> quarantines) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
     public Catalog {
         replicas = Placement.of(replicas);
+    }
+
+    /** A version in which no node is in quarantine. */
+    public Catalog(
+            long version,
+            Topology topology,
+            List<NodeId> members,
+            List<StreamDefinition> streams,
+            List<Query> queries,
+            List<TrioInput> inputs,
+            List<Replica> replicas,
+            long keepWindows,
+            long safeBeforeWindow,
+            List<String> revokedTokens,
+            List<SharedJob> sharedJobs,
+            List<KeyedTable> keyedTables,
+            boolean spansMachines,
+            long keptFromWindow,
+            List<PastAbsence> pastAbsences) {
+        this(
+                version,
+                topology,
+                members,
+                streams,
+                queries,
+                inputs,
+                replicas,
+                keepWindows,
+                safeBeforeWindow,
+                revokedTokens,
+                sharedJobs,
+                keyedTables,
+                spansMachines,
+                keptFromWindow,
+                pastAbsences,
+                List.of());
     }
 
     /** A version in which no token is revoked, and no queries share. */
@@ -139,6 +178,20 @@ public record Catalog(
         return inputs.stream()
                 .anyMatch(feed ->
                         feed.removed() && topology.trio(feed.trio()).site().equals(site));
+    }
+
+    public @Nullable Quarantine quarantineOf(NodeId node) {
+        for (Quarantine quarantine : quarantines) if (quarantine.nodes().contains(node)) return quarantine;
+        return null;
+    }
+
+    /** The nodes that are in a quarantine, and not in the same as this one. */
+    public Set<NodeId> shunnedBy(NodeId node) {
+        long own = quarantineOf(node) instanceof Quarantine its ? its.version() : 0;
+        return quarantines.stream()
+                .filter(quarantine -> quarantine.version() != own)
+                .flatMap(quarantine -> quarantine.nodes().stream())
+                .collect(Collectors.toSet());
     }
 
     /** The window in which the cluster formed. */

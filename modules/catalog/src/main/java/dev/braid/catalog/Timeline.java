@@ -33,18 +33,16 @@ public record Timeline(List<String> firstLeftOut, List<Absence> absences, List<C
      *
      * @param version of the catalog that last said which sites it counts
      * @param millis when that was decided
-     * @param silentSites those that were out of reach then
      */
-    public record Change(long window, long version, long millis, List<String> silentSites) {
+    public record Change(long window, long version, long millis) {
         Change at(long other) {
-            return new Change(other, version, millis, silentSites);
+            return new Change(other, version, millis);
         }
     }
 
     /** For a version that is about to have its first change. */
     public static Timeline beginningWithout(List<Absence> absences) {
-        return new Timeline(
-                absences.stream().map(Absence::site).toList(), absences, List.of(new Change(0, 0, 0, List.of())));
+        return new Timeline(absences.stream().map(Absence::site).toList(), absences, List.of(new Change(0, 0, 0)));
     }
 
     /** Earlier windows are on the console nodes' disks, and no stage gives them again. */
@@ -69,11 +67,10 @@ public record Timeline(List<String> firstLeftOut, List<Absence> absences, List<C
                 .window;
     }
 
-    /** Whether a site was out of reach when a window's sites were decided, and has had no touch since a time before that. */
-    public boolean hidesFrom(String site, long window, long lastTouchMillis) {
-        for (Change change : changes.reversed())
-            if (change.window <= window) return change.silentSites.contains(site) && lastTouchMillis < change.millis;
-        return false;
+    /** The version of the catalog that gave a window its sites, or 0. */
+    public long decidedIn(long window) {
+        for (Change change : changes.reversed()) if (change.window <= window) return change.version;
+        return 0;
     }
 
     Stream<Absence> absencesAt(long window) {

@@ -100,6 +100,7 @@ public record NodeCore(
                     control.clusterId(),
                     catalog.version(),
                     control.parts().state().recoveries());
+            overlay.shun(catalog.shunnedBy(self));
             if (control.hasSwitched()) overlay.announceSwitch();
             timekeeper.follow(catalog.topology());
             siteMessengers.topology(catalog.topology());

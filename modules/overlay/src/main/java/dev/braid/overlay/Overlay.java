@@ -20,7 +20,7 @@ import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Set;
 
 /** One node's part of the overlay. It starts listening when it is made. */
 public final class Overlay implements Messenger, FrameStreams, Routes {
@@ -85,6 +85,11 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     /** The cluster has decided on this node's protocol. From now on, nodes with an earlier one are told to switch. */
     public void announceSwitch() {
         links.announceSwitch();
+    }
+
+    /** From now on these nodes get no frames from this one. */
+    public void shun(Set<NodeId> nodes) {
+        publications.shun(nodes);
     }
 
     public void onIdentity(Identity listener) {
@@ -158,11 +163,6 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     @Override
     public List<Flow> flows() {
         return links.peers().stream().map(Peer::flow).filter(Objects::nonNull).toList();
-    }
-
-    @Override
-    public OptionalLong heardNanos(NodeId node) {
-        return links.existing(node.code()) instanceof Peer peer ? peer.heardNanos() : OptionalLong.empty();
     }
 
     @Override

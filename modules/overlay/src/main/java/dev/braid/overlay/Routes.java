@@ -3,7 +3,6 @@ package dev.braid.overlay;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Warning;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** What the overlay knows about the network, for the placer and for people. */
 public interface Routes {
@@ -18,11 +17,6 @@ public interface Routes {
     List<Link> links();
 
     List<Flow> flows();
-
-    /** When a datagram last came from a node, by the loop's clock. Half a minute later that may be forgotten. */
-    default OptionalLong heardNanos(NodeId node) {
-        return OptionalLong.empty();
-    }
 
     List<Warning> warnings();
 }

@@ -209,16 +209,17 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        reports.sort(Comparator.comparing(report -> distanceFromNow(report.partition())));
+        long nowMillis = platform.loop().wallMillis();
+        reports.sort(Comparator.comparing(report -> distanceFrom(nowMillis, report.partition())));
         failures.addReports(retired, this::checkpointWindows, reports);
 
         return reports;
     }
 
     /** The placer goes by a partition's first report. So variants whose epochs are still to come follow the present one, and past ones come last. */
-    private int distanceFromNow(Partition variant) {
+    private int distanceFrom(long nowMillis, Partition variant) {
         Query epoch = Objects.requireNonNull(Objects.requireNonNull(dataflow).queryOf(variant));
-        long present = epoch.plan().windowAt(platform.loop().wallMillis());
+        long present = epoch.plan().windowAt(nowMillis);
         return epoch.endWindow() <= present ? 2 : epoch.firstWindow() > present ? 1 : 0;
     }
 
@@ -338,8 +339,9 @@ public final class ReplicaHost implements Replicas {
                     // A paused replica goes on from its files.
                     kept.add(StageReplica.directory(query, variant));
                     // Nobody reads a joiner, and the input of an epoch that is over may be out of reach.
-                    boolean needless =
-                            !replica.serving() && !variant.equals(variants.getLast()) && distanceFromNow(variant) == 2;
+                    boolean needless = !replica.serving()
+                            && !variant.equals(variants.getLast())
+                            && distanceFrom(platform.loop().wallMillis(), variant) == 2;
                     if (usable(variant) != null && !needless) assigned.put(variant, query);
                 }
             }

@@ -229,11 +229,18 @@ public final class ResultKeeper implements Results, ResultLog.Keeper {
         context.loop.schedule(MAINTENANCE_NANOS, this::maintain);
     }
 
+    /** Whether either end is. A node that had missed a reader's end could run that on copied windows. */
+    private boolean isQuarantined(NodeId peer) {
+        Catalog catalog = context.dataflow().catalog();
+        return catalog.quarantineOf(peer) != null || catalog.quarantineOf(context.self) != null;
+    }
+
     private void receive(NodeId from, byte[] bytes) {
         if (PeerMessage.isOne(bytes)) {
             PeerMessage message = PeerMessage.decode(bytes);
             Kept about = kept.get(message.query());
-            if (about != null) about.version().receive(from, message);
+            if (about != null && !(message instanceof PeerMessage.Fetch && isQuarantined(from)))
+                about.version().receive(from, message);
         } else if (ReplicaMessage.decode(bytes) instanceof ReplicaMessage.Status status) {
             context.poller.receive(from, status);
         }

@@ -70,6 +70,9 @@ final class Rig {
     /** Lets a test watch what console nodes ask for. */
     UnaryOperator<FrameStreams> resultStreams = streams -> streams;
 
+    /** Lets a test move the replicas' clock within a task. */
+    UnaryOperator<Platform> replicasPlatform = platform -> platform;
+
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long heapBytes = 384L << 20;
     long sealsHeldAt = Long.MAX_VALUE;
@@ -169,7 +172,7 @@ final class Rig {
         long first = end(query, hold, answers);
         Timeline before =
                 query.timeline().equals(Timeline.NONE) ? Timeline.beginningWithout(List.of()) : query.timeline();
-        change(query.with(edit.apply(before, new Timeline.Change(first, version + 1, world.millis(), List.of()))));
+        change(query.with(edit.apply(before, new Timeline.Change(first, version + 1, world.millis()))));
         publish();
         return first;
     }
@@ -358,7 +361,7 @@ final class Rig {
                 self.name(),
                 new Program(
                         overlay,
-                        new ReplicaHost(platform, self, overlay, overlay, ingest, compiler),
+                        new ReplicaHost(replicasPlatform.apply(platform), self, overlay, overlay, ingest, compiler),
                         new ResultKeeper(
                                 platform, self, overlay, resultStreams.apply(overlay), (_, _, _) -> true, compiler),
                         platform.loop().heap()));

@@ -39,7 +39,10 @@ class OutageScenario {
 
     void start(long seed, int sites, String sql) {
         world = new World(seed);
-        Topology topology = DrawnGeography.ofSize(4 * sites, world.forkRandom());
+        start(DrawnGeography.ofSize(4 * sites, world.forkRandom()), sql);
+    }
+
+    void start(Topology topology, String sql) {
         cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], sql), PLANNER, 150);
         // One that goes with its replicas was taken back, so its windows are another's.
         cluster.onChange((before, after) -> before.queries().stream()

@@ -10,6 +10,7 @@ import dev.braid.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -77,6 +78,8 @@ record StoredCatalog(long clusterId, long version, Map<String, byte[]> sections)
             }
         all.replaceAll((name, bytes) ->
                 name.startsWith("query/") || name.equals("handovers") ? StoredBaselines.convert(bytes) : bytes);
+        for (String name : List.of("timelines", "handovers"))
+            all.computeIfPresent(name, (_, bytes) -> StoredEpochs.convert(bytes));
         all.putIfAbsent("kept-from", Smile.write(0L));
         all.putIfAbsent("arrivals-from", Smile.write(0L));
         return StateSections.join(version, new StoredCatalog(clusterId, version, all), null);

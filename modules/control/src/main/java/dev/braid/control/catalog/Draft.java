@@ -5,6 +5,7 @@ import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.PastAbsence;
 import dev.braid.catalog.Placement;
+import dev.braid.catalog.Quarantine;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
@@ -45,6 +46,7 @@ public final class Draft {
     public final List<Query> queries = new ArrayList<>();
     public final List<SharedJob> sharedJobs = new ArrayList<>();
     public final List<PastAbsence> pastAbsences = new ArrayList<>();
+    public final List<Quarantine> quarantines = new ArrayList<>();
     public final List<TrioInput> inputs = new ArrayList<>();
     public final List<Replica> replicas = new ArrayList<>();
     public final SortedSet<String> revokedTokens = new TreeSet<>();
@@ -97,6 +99,7 @@ public final class Draft {
         fill(sharedJobs, catalog.sharedJobs());
         fill(inputs, catalog.inputs());
         fill(pastAbsences, catalog.pastAbsences());
+        fill(quarantines, catalog.quarantines());
         fill(replicas, catalog.replicas());
         keepWindows = catalog.keepWindows();
         keptFromWindow = catalog.keptFromWindow();
@@ -456,7 +459,8 @@ public final class Draft {
                 List.copyOf(keyedTables),
                 spansMachines,
                 keptFromWindow,
-                List.copyOf(pastAbsences));
+                List.copyOf(pastAbsences),
+                List.copyOf(quarantines));
         return new ClusterState(
                 catalog,
                 placer,

@@ -6,6 +6,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.PastAbsence;
 import dev.braid.catalog.Placement;
+import dev.braid.catalog.Quarantine;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
@@ -84,6 +85,7 @@ public final class StateSections {
                         .toList());
         parts.put("tables", catalog.keyedTables());
         parts.put("spans-machines", catalog.spansMachines());
+        parts.put("quarantines", catalog.quarantines());
         parts.put("placer", state.placer());
         parts.put("next-id", state.nextQueryId());
         parts.put("definitions", state.definitions().all());
@@ -211,7 +213,8 @@ public final class StateSections {
                 one("kept-from", Long.class),
                 list("absences", String.class).stream()
                         .flatMap(hour -> list(hour, PastAbsence.class).stream())
-                        .toList());
+                        .toList(),
+                list("quarantines", Quarantine.class));
     }
 
     /** Also notes its replicas. */

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -94,7 +96,8 @@ public final class CatalogDistributor {
         targets.remove(channel.self());
         targets.addAll(others);
         // A silent member can't be trusted to pass anything on.
-        targets.sort(Comparator.comparing(node -> !listens.test(node)));
+        Set<NodeId> silent = members.stream().filter(listens.negate()).collect(Collectors.toSet());
+        targets.sort(Comparator.comparing(silent::contains));
         var bySite = new LinkedHashMap<String, List<NodeId>>();
         for (NodeId node : targets) {
             bySite.computeIfAbsent(state.topology().siteOf(node).name(), _ -> new ArrayList<>())

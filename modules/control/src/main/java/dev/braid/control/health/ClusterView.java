@@ -59,7 +59,7 @@ public final class ClusterView {
         long mentionedNanos;
         long aliveNanos;
 
-        /** When another member of its trios last had a session with it, or any node heard it while an epoch had it fenced off. */
+        /** When another member of its trios last had a session with it. */
         OptionalLong sessionNanos = OptionalLong.empty();
 
         long upSinceNanos;

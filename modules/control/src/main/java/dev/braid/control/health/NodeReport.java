@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param release the version of Braid that it runs
  * @param readiness null unless it has a standby
  * @param buckets for those of its trios that have something to say of theirs
- * @param peersAwayMillis see {@link Ingest#peersAwayMillis}. It also has the nodes that an epoch has fenced off, if they have been heard.
+ * @param peersAwayMillis see {@link Ingest#peersAwayMillis}
  */
 public record NodeReport(
         long version,

@@ -3,7 +3,6 @@ package dev.braid.control.health;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -26,16 +25,12 @@ import dev.braid.results.HistoryGaps;
 import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes this node's report from its components. */
@@ -70,10 +65,6 @@ public final class ReportBuilder {
     private Predicate<String> isCopyingRows = _ -> false;
     private long version;
     private long detailsSinceAllLinks;
-    /** The nodes whose sites were out of reach when some epoch was decided, and when each was last heard here. */
-    private List<NodeId> fencedOff = List.of();
-
-    private final Map<NodeId, Long> heardNanos = new HashMap<>();
     private boolean awaited;
     private boolean isReseating;
     private Seating reportedSeating = Seating.NONE;
@@ -130,19 +121,11 @@ public final class ReportBuilder {
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) compared.add(joiner.partition());
         running.clear();
         for (Query query : state.running()) running.add(query.id());
-        fencedOff = state.catalog().queries().stream()
-                .flatMap(query -> query.timeline().changes().stream())
-                .flatMap(change -> change.silentSites().stream())
-                .distinct()
-                .flatMap(name -> Stream.ofNullable(state.topology().findSite(name)))
-                .flatMap(site -> site.nodes().stream())
-                .map(Node::id)
-                .toList();
-        heardNanos.keySet().retainAll(fencedOff);
         isReseating = state.triosOf(self).stream().anyMatch(trio -> trio.heir() != null);
-        awaited = state.handovers().stream()
-                .anyMatch(handover -> (handover.urgent() && handover.goesOn())
-                        || state.topology().siteOf(self).consoles());
+        awaited = state.catalog().quarantineOf(self) != null
+                || state.handovers().stream()
+                        .anyMatch(handover -> (handover.urgent() && handover.goesOn())
+                                || state.topology().siteOf(self).consoles());
         for (Replica replica : state.replicasOn(self))
             awaited |=
                     compared.contains(replica.partition()) || !state.handovers().isEmpty();
@@ -167,15 +150,6 @@ public final class ReportBuilder {
         return ingest.ready()
                 || (!lentSeats.isEmpty()
                         && ingest.trios().stream().allMatch(trio -> trio.ready() || lentSeats.contains(trio.trio())));
-    }
-
-    /** A site that is back for a moment can show an epoch's token and get frames before any report of its own has reached the placer. */
-    private SortedMap<NodeId, Long> peersAwayMillis() {
-        for (NodeId node : fencedOff) routes.heardNanos(node).ifPresent(nanos -> heardNanos.put(node, nanos));
-        var away = new TreeMap<>(ingest.peersAwayMillis());
-        heardNanos.forEach((node, nanos) ->
-                away.merge(node, Seconds.toMillis(platform.loop().nanos() - nanos), Math::min));
-        return away;
     }
 
     public NodeReport report(boolean detailed) {
@@ -245,7 +219,7 @@ public final class ReportBuilder {
                 buckets,
                 platform.host().hardware(),
                 ingest.logSpace(),
-                peersAwayMillis(),
+                ingest.peersAwayMillis(),
                 reportedSeating,
                 replicas.missingShares(),
                 ingest.trios().stream()

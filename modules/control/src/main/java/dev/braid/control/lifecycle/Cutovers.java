@@ -1,7 +1,9 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Quarantine;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableUse;
@@ -23,6 +25,7 @@ import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -32,13 +35,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where a version of a query may end: above every window that any console has had.
  *
  * <p>A node is in doubt if it may have passed on the window at the cut without being able to say so: it is silent, or it
- * has started since, perhaps on an old disk. That is harmless if no console node is in doubt, or if all that their mates
+ * has started since, perhaps on an old disk, and no {@link Quarantine} has kept the window from it. That is harmless if no console node is in doubt, or if all that their mates
  * can't vouch for are at one site, since no site finishes a window for its consoles alone (see {@link Dataflow#guards}).
  */
 final class Cutovers {
@@ -89,13 +93,18 @@ final class Cutovers {
                 .toList();
     }
 
-    /** Whether a version reads results, and at most one node fails to obey. That one takes them only from others: see {@link Dataflow}. */
-    private static boolean starvesALoneNode(ClusterState state, Query version, Predicate<NodeId> obeys) {
+    /** Whether a version reads results, and at most one node that can get them fails to obey. That one takes them only from others: see {@link Dataflow}. */
+    private boolean starvesALoneNode(ClusterState state, Query version, Predicate<NodeId> obeys) {
+        if (version.plan().queriesRead().isEmpty()) return false;
         List<Node> nodes = state.topology().nodes().stream()
                 .filter(node -> !state.isRemoved(node.site()))
                 .toList();
-        return !version.plan().queriesRead().isEmpty()
-                && nodes.stream().filter(node -> !obeys.test(node.id())).count() <= 1
+        Predicate<NodeId> isShutOut = shutOut(state, version, view.ahead(List.of(version), 1));
+        return nodes.stream()
+                                .map(Node::id)
+                                .filter(node -> !obeys.test(node) && (view.isUp(node) || !isShutOut.test(node)))
+                                .count()
+                        <= 1
                 && nodes.stream()
                         .anyMatch(node -> obeys.test(node.id())
                                 && state.topology().siteOf(node.id()).consoles());
@@ -169,8 +178,10 @@ final class Cutovers {
     String doubt(ClusterState state, List<Query> chain, long end, boolean byTestimony) {
         List<Query> ending =
                 chain.stream().filter(query -> query.endWindow() > end).toList();
+        Predicate<NodeId> isShutOut = ending.isEmpty() ? _ -> true : shutOut(state, ending.getFirst(), end);
         List<Node> inDoubt = state.topology().nodes().stream()
-                .filter(node -> isInDoubt(node.id(), end + leastLateness(ending)) && !isFencedOff(node, ending, end))
+                .filter(node -> (view.report(node.id()) == null || isInDoubt(node.id(), end + leastLateness(ending)))
+                        && !isShutOut.test(node.id()))
                 .toList();
         if (inDoubt.stream()
                 .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
@@ -300,12 +311,21 @@ final class Cutovers {
         return reportedMillis(node) - report.upMillis() > windowMillis;
     }
 
-    /** Whether a node has been out of touch since before a window's sites were decided. It can't have shown the token that this window needs. */
-    private boolean isFencedOff(Node node, List<Query> ending, long window) {
-        long lastTouch = view.latestMillis() - Seconds.toMillis(view.isolatedNanos(node.id()));
-        return view.report(node.id()) == null
-                && !ending.isEmpty()
-                && ending.getFirst().timeline().hidesFrom(node.site(), window, lastTouch);
+    /** The nodes that a quarantine keeps from a window. There are none if they have the logs of all its trios, and so can compute it themselves. */
+    private Predicate<NodeId> shutOut(ClusterState state, Query version, long window) {
+        Catalog catalog = state.catalog();
+        long gathered = window + version.plan().latenessWindows();
+        Predicate<NodeId> isFree = node -> catalog.quarantineOf(node) == null;
+        if (state.inputsOf(version).trios().stream()
+                .noneMatch(trio -> isMostOf(trio, isFree)
+                        && trio.members().stream().allMatch(isFree.or(member -> !isInDoubt(member, gathered)))))
+            return _ -> false;
+        long input = IntStream.rangeClosed(0, version.finalStage())
+                .mapToLong(stage -> Horizons.atStage(version, stage, gathered))
+                .min()
+                .orElseThrow();
+        return node -> catalog.quarantineOf(node) instanceof Quarantine quarantine
+                && quarantine.covers(input, version.timeline().decidedIn(window));
     }
 
     /** A final replica that can't be asked may have finished whatever all its inputs have given. */

@@ -111,7 +111,8 @@ public final class HandoverJudge {
         boolean doubted = handover.urgent()
                 && !isForced(state, handover)
                 && doubt(state, handover.name(), handover.goesOn()) != null;
-        if (doubted && handover.goesOn()) return OptionalLong.empty();
+        if (doubted && (handover.goesOn() || keepsItsName(state, chain.getLast(), handover)))
+            return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
         long earliest = Math.max(
@@ -148,9 +149,20 @@ public final class HandoverJudge {
         if (cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
         if (doubt(state, handover.name(), false) == null)
             return OptionalLong.of(cutovers.firstNotGiven(state, chain, handover.earliestEnd(), false));
-        boolean mayRunOn = cutovers.someConsoleIsSilent(state) && !cutovers.isStarved(state, chain.getLast(), handover);
         long ahead = Math.max(handover.earliestEnd(), view.ahead(chain, 1));
-        return mayRunOn ? OptionalLong.empty() : OptionalLong.of(cutovers.firstNotReached(state, chain, ahead));
+        return mayRunOn(state, chain.getLast(), handover)
+                ? OptionalLong.empty()
+                : OptionalLong.of(cutovers.firstNotReached(state, chain, ahead));
+    }
+
+    private boolean mayRunOn(ClusterState state, Query version, Handover handover) {
+        return cutovers.someConsoleIsSilent(state) && !cutovers.isStarved(state, version, handover);
+    }
+
+    /** A dropped query does while silent consoles may go on with it, unless an operator has given up on all the sites that feed it. */
+    private boolean keepsItsName(ClusterState state, Query dropped, Handover handover) {
+        return mayRunOn(state, dropped, handover)
+                && !state.suspendedSites().containsAll(state.inputsOf(dropped).sites());
     }
 
     /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */

@@ -3,7 +3,6 @@ package dev.braid.control.lifecycle;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Timeline;
 import dev.braid.catalog.Zones;
-import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
@@ -45,7 +44,7 @@ final class Recounts {
     @Nullable
     Query after(Query version, Handover.Recount recount, long window) {
         if (!version.isOpen() || window < version.firstWindow() || !hasOnlyWholeShares(version)) return null;
-        var change = new Timeline.Change(window, draft.version, view.millis(), silentSites());
+        var change = new Timeline.Change(window, draft.version, view.millis());
         Timeline timeline = timelineOf(version);
         for (String site : recount.leaving())
             timeline = timeline.without(site, triosAt(site, version.widest().trios()), change);
@@ -65,6 +64,9 @@ final class Recounts {
         var still = new Handover.Recount(
                 recount.leaving().stream().filter(this::isAway).toList(), recount.returning());
         if (still.leaving().isEmpty() && still.returning().isEmpty()) return;
+        // Whoever gets the new epoch's frames knows of this, so it holds at once, and another site may be lost the next
+        // moment.
+        Quarantines.impose(draft, node -> view.isOutOfReach(draft.topology.siteOf(node)));
         draft.changeVersion(id, version -> {
             if (!(after(version, still, window) instanceof Query changed)) return version;
             LOG.info("From window {}, {} leaves out {}", window, changed.name(), changed.leftOutSites());
@@ -108,13 +110,6 @@ final class Recounts {
     private List<String> triosAt(String site, List<String> trios) {
         return trios.stream()
                 .filter(trio -> draft.topology.trio(trio).site().equals(site))
-                .toList();
-    }
-
-    private List<String> silentSites() {
-        return state.topology().sites().stream()
-                .filter(view::isOutOfReach)
-                .map(Site::name)
                 .toList();
     }
 }

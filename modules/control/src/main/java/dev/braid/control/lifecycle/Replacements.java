@@ -33,7 +33,7 @@ final class Replacements {
             throw new Refusal(
                     503,
                     old.name()
-                            + " reads only other queries, so nothing would stop the silent console nodes from going on with its old text; wait for them, or drop the query and create it anew");
+                            + " reads only other queries, so nothing would stop the silent console nodes from going on with its old text; try again in a minute, or once they are back");
         Handover handover = replacement(state, draft, old, sql, plan, 0);
         Handovers.begin(state, draft, handover);
         if (handover.urgent() || !(handover.successor() instanceof Query successor)) return;

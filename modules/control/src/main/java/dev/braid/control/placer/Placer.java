@@ -12,6 +12,7 @@ import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.LostShares;
 import dev.braid.control.lifecycle.Pauses;
 import dev.braid.control.lifecycle.PendingScripts;
+import dev.braid.control.lifecycle.Quarantines;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.ResultGaps;
@@ -55,12 +56,12 @@ public final class Placer {
 
         final Pass endingVersions = new Pass("ending versions", handovers::advance);
         final Pass changingSites = new Pass("changing queries' sites", querySites::renewVersions);
-        final Pass notingSilences =
-                new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view));
+        final Pass quarantining = new Pass("keeping quarantines", new Quarantines(view)::advance);
 
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
         final List<Pass> prompt = List.of(
                 endingVersions,
+                quarantining,
                 new Pass("finishing moves of seats", reseating::finish),
                 new Pass("stopping failed queries", stops::advance),
                 new Pass("beginning moves", reconciler::apply),
@@ -92,7 +93,7 @@ public final class Placer {
                 new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),
                 new Pass("noting seals", new SealMarks(view)::advance),
                 new Pass("noting lost shares", new LostShares(view)::advance),
-                notingSilences);
+                new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
 
         boolean owesReview;
         long ticksToNextRound;
@@ -129,7 +130,7 @@ public final class Placer {
         this.election = election;
         editor = new CatalogEditor(loop, faults, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
         view.onReport(() -> {
-            if (store.state().hasUnfinishedWork()) workSoon();
+            if (store.state().hasUnfinishedWork() || Quarantines.haveWork(store.state(), view)) workSoon();
         });
         view.onLoss(() -> {
             if (term == null) return;
@@ -215,7 +216,7 @@ public final class Placer {
                         now.passes.runOnly(now.endingVersions, store.state(), draft);
                         // Otherwise this takes a version of its own, just as every node is busiest.
                         if (draft.differsFrom(store.state()))
-                            now.passes.runOnly(now.notingSilences, draft.asChanged(store.state()), draft);
+                            now.passes.runOnly(now.quarantining, draft.asChanged(store.state()), draft);
                     } else now.passes.run(store.state(), draft);
                     if (!draft.differsFrom(store.state())) return;
                     draft.failureScores.clear();

@@ -10,7 +10,6 @@ import dev.braid.control.messaging.Seconds;
 
 /** Notes in the catalog since when whole sites have been silent, or the next placer would take a retired site for one that has just failed. */
 final class SiteSilences {
-    /** Well under the minute after which a silent node is no longer in doubt. */
     private static final long NOTED_NANOS = Seconds.nanos(30);
 
     /** The placer's clock moves a little, which is not worth a version. */
@@ -30,13 +29,7 @@ final class SiteSilences {
                     .mapToLong(node -> view.silentNanos(node.id()))
                     .min()
                     .orElse(Long.MAX_VALUE);
-            boolean isLeftOut = state.catalog().queries().stream()
-                    .anyMatch(query -> query.isOpen() && query.leftOutSites().contains(site.name()));
-            boolean isSilent = noted == null
-                    ? view.isOutOfReach(site)
-                    : site.nodes().stream().noneMatch(node -> view.isUp(node.id()));
-            // A later suspension's proof needs to know of one that is left out, however soon.
-            if (silentNanos < NOTED_NANOS && !(isLeftOut && isSilent)) continue;
+            if (silentNanos < NOTED_NANOS) continue;
             long since = view.millis() - Seconds.toMillis(silentNanos);
             draft.silences.add(
                     noted != null && since <= noted.sinceMillis() + SLACK_MILLIS

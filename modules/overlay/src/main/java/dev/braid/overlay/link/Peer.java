@@ -21,7 +21,6 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The link to another node. Everything that happens to it in one pass of the loop is answered in one flush. */
@@ -60,7 +59,6 @@ public final class Peer implements Link {
     private boolean closed;
     private long usedAt;
     private long heardAt;
-    private boolean wasHeard;
     private double bytesPerSecond;
 
     Peer(Links links, Node node) {
@@ -157,10 +155,6 @@ public final class Peer implements Link {
         return links.conditions.starved() || paths.primary.path().jammed(links.loop.nanos());
     }
 
-    public OptionalLong heardNanos() {
-        return wasHeard ? OptionalLong.of(heardAt) : OptionalLong.empty();
-    }
-
     public Direct direct() {
         Path path = paths.direct;
         return new Direct(
@@ -213,7 +207,6 @@ public final class Peer implements Link {
             if (cluster == Membership.NONE) nameCluster();
         } else if (verdict == Session.Verdict.PAIRED) cluster = Membership.NONE;
         heardAt = now;
-        wasHeard = true;
         flushSoon();
         if (verdict == Session.Verdict.PAIRED) restart(header.route(), now);
         if (ack != null) paths.acknowledged(ack, now);

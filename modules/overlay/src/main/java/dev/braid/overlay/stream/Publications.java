@@ -39,6 +39,8 @@ public final class Publications {
 
     private Publisher publisher = (_, _) -> null;
 
+    private Set<NodeId> shunned = Set.of();
+
     public Publications(Platform platform, Links links, Geography geography) {
         loop = platform.loop();
         budget = new SendBudget(loop.heap());
@@ -58,12 +60,19 @@ public final class Publications {
         reopen.noLaterThan(loop.nanos());
     }
 
+    /** They go on repeating their demands, and are served again once they have left the set. */
+    public void shun(Set<NodeId> nodes) {
+        shunned = nodes;
+        removeIf(subscriber -> nodes.contains(subscriber.node));
+    }
+
     public void tick() {
         long now = loop.nanos();
         removeIf(subscriber -> now - subscriber.heardAt() > LEASE_NANOS);
     }
 
     private void subscribe(Link from, Demand demand) {
+        if (shunned.contains(from.id())) return;
         long index = index(from.id(), demand.racer());
         Subscriber subscriber = subscribers.get(index);
         if (subscriber != null) subscriber.update(demand, from, loop.nanos());

@@ -2,6 +2,7 @@ package dev.braid.replica.flow;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Quarantine;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
@@ -28,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +47,12 @@ public final class Dataflow {
     private final Map<Partition, SequencedMap<Partition, Query>> variants = new HashMap<>();
     private final Map<String, Double> kilometres = new HashMap<>();
 
+    private final Set<NodeId> shunned;
+
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
         this.self = self;
+        shunned = catalog.shunnedBy(self);
         for (Query query : catalog.queries()) queries.put(query.id(), query);
         for (SharedJob job : catalog.sharedJobs())
             queries.put(
@@ -62,6 +67,20 @@ public final class Dataflow {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** The version of the {@link Quarantine} that this node is in, or 0. */
+    long quarantinedIn() {
+        return catalog.quarantineOf(self) instanceof Quarantine quarantine ? quarantine.version() : 0;
+    }
+
+    /** Those in no other quarantine. A trio's frames owe nothing to other nodes', so a site that returns feeds the rest at once. */
+    List<NodeId> allowedAmong(List<NodeId> senders, Partition partition) {
+        if (shunned.isEmpty()
+                || (!partition.zone().equals(Zones.RESULTS)
+                        && query(partition.query()) instanceof Query query
+                        && isSiteStage(query, partition.stage()))) return senders;
+        return senders.stream().filter(sender -> !shunned.contains(sender)).toList();
     }
 
     /** The versions, and then the shared jobs' queries, which have every trio that a member may count. */

@@ -17,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps frames from nodes that have missed a change of a query's sites, or the end of a shared job's member.
+ * Keeps frames from nodes that have missed a change of a query's sites, or the end of a shared job's member, and takes none across a quarantine.
  *
  * <p>A version ends safely because every stage stops at its limit, so that a node with an old catalog gets no input past it. But stages go on
  * from one epoch to the next, and a job's go on for its other members. So a subscriber shows a fencing token, which says what it knows of
@@ -30,21 +30,26 @@ public final class FencedStreams implements FrameStreams {
     /**
      * @param changedIn the catalog's version at the newest change of sites
      * @param limits a digest of the limits of a job's members, or 0 if they have none
+     * @param quarantinedIn the quarantine that the node believes itself in, or 0. If that was lifted, it would still serve those who remain in it.
      */
-    private record Token(long changedIn, long limits) {
-        static final Token NONE = new Token(0, 0);
+    private record Token(long changedIn, long limits, long quarantinedIn) {
+        static final Token NONE = new Token(0, 0, 0);
 
         static Token of(StreamKey key) {
             String[] words = key.name().substring(0, tokenLength(key)).split("[" + MARK + ".]", -1);
             try {
-                return words.length == 4 ? new Token(Long.parseLong(words[1]), Long.parseLong(words[2])) : NONE;
+                return words.length == 5
+                        ? new Token(Long.parseLong(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3]))
+                        : NONE;
             } catch (NumberFormatException _) {
                 return NONE;
             }
         }
 
         StreamKey before(StreamKey key) {
-            return equals(NONE) ? key : new StreamKey(MARK + changedIn + "." + limits + MARK + key.name());
+            return equals(NONE)
+                    ? key
+                    : new StreamKey(MARK + changedIn + "." + limits + "." + quarantinedIn + MARK + key.name());
         }
     }
 
@@ -67,7 +72,7 @@ public final class FencedStreams implements FrameStreams {
         dataflow = changed;
         tokens.clear();
         for (Query query : changed.catalog().queries())
-            tokens.put(query.id(), new Token(query.timeline().version(), 0));
+            tokens.put(query.id(), new Token(query.timeline().version(), 0, changed.quarantinedIn()));
         for (SharedJob job : changed.catalog().sharedJobs()) tokens.put(job.id(), token(job, changed));
         for (Fenced subscription : List.copyOf(subscriptions)) subscription.renew();
         limited.release();
@@ -86,7 +91,7 @@ public final class FencedStreams implements FrameStreams {
     @Override
     public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
         if (!(StreamName.parse(key) instanceof StreamName name)) return streams.subscribe(key, from, senders, sink);
-        var subscription = new Fenced(name.partition().query(), key, from, senders, sink);
+        var subscription = new Fenced(name.partition(), key, from, senders, sink);
         subscriptions.add(subscription);
         return subscription;
     }
@@ -94,6 +99,7 @@ public final class FencedStreams implements FrameStreams {
     private long limit(Partition partition, Token shown) {
         if (!(tokens.get(partition.query()) instanceof Token own)) return 0;
         if (shown.equals(own)) return Query.OPEN;
+        if (shown.quarantinedIn != 0 && shown.quarantinedIn != own.quarantinedIn) return 0;
         Dataflow flow = Objects.requireNonNull(dataflow);
         List<Long> ids = flow.catalog().findJob(partition.query()) instanceof SharedJob job
                 ? job.members()
@@ -127,38 +133,54 @@ public final class FencedStreams implements FrameStreams {
                         : Digest.of(new WireWriter()
                                         .list(limits, WireWriter::varint)
                                         .toBytes())
-                                .high());
+                                .high(),
+                flow.quarantinedIn());
     }
 
     /** A subscription that is made again, from where it stands, whenever its token changes. */
     private final class Fenced implements Subscription, Sink {
-        private final long query;
+        private final Partition partition;
         private final StreamKey key;
         private final Sink sink;
         private Token token;
         private Subscription current;
         private List<NodeId> senders;
+        private List<NodeId> allowed;
         private long next;
         private long allowedBefore;
         private long neededFrom;
         private boolean isProtected;
 
-        Fenced(long query, StreamKey key, long from, List<NodeId> senders, Sink sink) {
-            this.query = query;
+        /** The allowed senders can't give the next window, but one in quarantine may. */
+        private boolean isGoneAtAllowed;
+
+        Fenced(Partition partition, StreamKey key, long from, List<NodeId> senders, Sink sink) {
+            this.partition = partition;
             this.key = key;
             this.senders = senders;
             this.sink = sink;
             next = from;
-            token = tokens.getOrDefault(query, Token.NONE);
-            current = streams.subscribe(token.before(key), next, senders, this);
+            token = tokens.getOrDefault(partition.query(), Token.NONE);
+            allowed = allowedSenders();
+            current = streams.subscribe(token.before(key), next, allowed, this);
+        }
+
+        private List<NodeId> allowedSenders() {
+            return dataflow == null ? senders : dataflow.allowedAmong(senders, partition);
         }
 
         void renew() {
-            Token newer = tokens.getOrDefault(query, token);
+            if (!allowed.equals(allowedSenders())) senders(senders);
+            Token newer = tokens.getOrDefault(partition.query(), token);
             if (newer.equals(token)) return;
             token = newer;
+            subscribeAgain();
+        }
+
+        private void subscribeAgain() {
+            isGoneAtAllowed = false;
             current.close();
-            current = streams.subscribe(token.before(key), next, senders, this);
+            current = streams.subscribe(token.before(key), next, allowed, this);
             current.neededFrom(neededFrom);
 
             current.protect(isProtected);
@@ -192,7 +214,9 @@ public final class FencedStreams implements FrameStreams {
         @Override
         public void senders(List<NodeId> changed) {
             senders = changed;
-            current.senders(changed);
+            allowed = allowedSenders();
+            if (isGoneAtAllowed && allowed.equals(senders)) subscribeAgain();
+            else current.senders(allowed);
         }
 
         @Override
@@ -224,7 +248,8 @@ public final class FencedStreams implements FrameStreams {
 
         @Override
         public void gone(long window) {
-            sink.gone(window);
+            if (allowed.equals(senders)) sink.gone(window);
+            else isGoneAtAllowed = true;
         }
     }
 }

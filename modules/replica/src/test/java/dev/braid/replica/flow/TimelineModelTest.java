@@ -38,7 +38,7 @@ class TimelineModelTest {
         for (long window = Math.max(1, now.timeline.computedFrom()); window < WINDOWS; window++)
             for (int site = 0; site < SITES.size(); site++) {
                 String name = SITES.get(site);
-                var change = new Timeline.Change(window, past.size(), 0, List.of());
+                var change = new Timeline.Change(window, past.size(), 0);
                 int[] without = now.absent.clone();
                 without[site] |= -1 << window;
                 next.add(new State(now.timeline.without(name, List.of(name), change), without));
