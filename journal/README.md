@@ -35,7 +35,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [batch-identity](batch-identity.md) | Knowing a request again, whichever columns a node knew |
 | [arrivals](arrivals.md) | Giving late rows one agreed window of arrival, and queries that wait for them |
 | [one-offs](one-offs.md) | Requests that cover no time |
-| [closing-by-lease](closing-by-lease.md), [one-short-rule](one-short-rule.md), [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
+| [closing-by-contract](closing-by-contract.md), [closing-by-lease](closing-by-lease.md), [one-short-rule](one-short-rule.md), [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
 | [fencing](fencing.md) | Restarting beside a dead member |
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site; false stalls; why not TLS |

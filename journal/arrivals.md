@@ -64,7 +64,7 @@ Renumbering such a query's windows by L would have left all timing code alone, b
 - I first let a delayed log begin at its trio's first window. The simulator failed 2 seeds of 120: a new site's earlier rows had arrived in time, and counted nowhere. Its routing table would have missed the query's tables too.
   A delayed log now begins L earlier, and so do the queries of a new cluster.
 
-An empty late batch gets no notice, so its source stays in `missing_sources`.
+An empty late batch got no notice at first, so [its source stayed in `missing_sources`](bugs/caught-up-probe-stays-missing.md).
 
 `scenarios/lateness.yaml` gives one trio 400,000 rows a second, and a query 15 minutes. Live heaps were 58 to 65 MiB after 150 s, 59 to 65 after 800 s, and 55 to 73 once the query was reading those rows.
 Its first form had no second query, and failed its limit of 25%: 45 MiB became 68 when the idle query began to work on 120,000 prefixes. About 6 MiB of that is three old pages of the index.

@@ -96,14 +96,20 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - kept-connection-late-after-cut ([script](../../checks/regressions/late-rows/kept-connection-late-after-cut.md))
 - [known-k7-forwarded-probes](known-k7-forwarded-probes.md)
 - [known-k8-saturated-site](known-k8-saturated-site.md)
+- known-n18-cut-path-makes-a-probe-late ([script](../../checks/regressions/late-rows/known-n18-cut-path-makes-a-probe-late.md); open, for [these reasons](../closing-by-contract.md#what-stays-open))
 - [last-resort-makes-live-probes-late](last-resort-makes-live-probes-late.md)
+- [late-rows-end-an-outage](late-rows-end-an-outage.md) ([script](../../checks/regressions/late-rows/late-rows-end-an-outage.md))
+- [long-failover-grace-gives-up-on-a-returning-probe](long-failover-grace-gives-up-on-a-returning-probe.md) ([script](../../checks/regressions/late-rows/long-failover-grace-gives-up-on-a-returning-probe.md))
+- [long-grace-of-one-stream-hides-an-outage](long-grace-of-one-stream-hides-an-outage.md) ([script](../../checks/regressions/late-rows/long-grace-of-one-stream-hides-an-outage.md))
 - [lost-replies-make-probes-late](lost-replies-make-probes-late.md) ([script](../../checks/regressions/saving/lost-replies-make-probes-late.md))
 - [one-off-resets-failover-time](one-off-resets-failover-time.md)
 - [output-error-exits-zero](output-error-exits-zero.md)
 - [overtaken-batch-revives-a-finished-source](overtaken-batch-revives-a-finished-source.md)
 - [pipelined-insert-undoes-a-later-one](pipelined-insert-undoes-a-later-one.md) ([script](../../checks/regressions/tables/pipelined-insert-undoes-a-later-one.md))
+- [probe-is-late-ten-seconds-after-its-restart](probe-is-late-ten-seconds-after-its-restart.md) ([script](../../checks/regressions/late-rows/probe-is-late-ten-seconds-after-its-restart.md))
 - [probe-of-retired-node-is-late](probe-of-retired-node-is-late.md) ([script](../../checks/regressions/saving/probe-of-retired-node-is-late.md))
 - [probe-py-leaves-its-proxy-for-good](probe-py-leaves-its-proxy-for-good.md)
+- [probe-that-slows-to-once-a-second-is-late](probe-that-slows-to-once-a-second-is-late.md) ([script](../../checks/regressions/late-rows/probe-that-slows-to-once-a-second-is-late.md))
 - [proxy-with-dead-machine-starves-agent](proxy-with-dead-machine-starves-agent.md) ([script](../../checks/regressions/senders/proxy-with-dead-machine-starves-agent.md))
 - [refused-batch-is-saved](refused-batch-is-saved.md) ([script](../../checks/regressions/saving/refused-batch-is-saved.md))
 - [refused-spool-goes-to-the-neighbour](refused-spool-goes-to-the-neighbour.md) ([script](../../checks/regressions/senders/refused-spool-goes-to-the-neighbour.md))
@@ -113,6 +119,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [restart-during-outage-makes-backlog-late](restart-during-outage-makes-backlog-late.md)
 - [six-late-batches-of-seed-106](six-late-batches-of-seed-106.md)
 - slow-clock-is-late-before-its-heads-up ([script](../../checks/regressions/late-rows/slow-clock-is-late-before-its-heads-up.md))
+- [slow-disk-makes-probes-late](slow-disk-makes-probes-late.md) ([script](../../checks/regressions/late-rows/slow-disk-makes-probes-late.md))
 - [source-dropped-without-a-word](source-dropped-without-a-word.md)
 - [turn-taker-forgotten-beside-dead-node](turn-taker-forgotten-beside-dead-node.md) ([script](../../checks/regressions/late-rows/turn-taker-forgotten-beside-dead-node.md))
 - [turn-taking-probes-late-at-two-trios](turn-taking-probes-late-at-two-trios.md) ([script](../../checks/regressions/late-rows/turn-taking-probes-late-at-two-trios.md))
@@ -121,6 +128,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 ## No wait for a source outlasts its lease, and the missing are counted rightly
 
 - [backlog-passes-for-a-cut](backlog-passes-for-a-cut.md)
+- [caught-up-probe-stays-missing](caught-up-probe-stays-missing.md) ([script](../../checks/regressions/late-rows/caught-up-probe-stays-missing.md))
 - [dead-node-keeps-table-seat-in-a-trial](dead-node-keeps-table-seat-in-a-trial.md)
 - [dead-probe-in-an-overload](dead-probe-in-an-overload.md)
 - few-deaths-hold-a-shard ([script](../../checks/regressions/late-rows/few-deaths-hold-a-shard.md))
@@ -129,6 +137,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [known-k19-half-of-the-probes](known-k19-half-of-the-probes.md)
 - [known-k31-one-source-too-many-missing](known-k31-one-source-too-many-missing.md)
 - [known-k7-silent-probe](known-k7-silent-probe.md)
+- known-n26-only-probe-dies ([script](../../checks/regressions/late-rows/known-n26-only-probe-dies.md); open, for [these reasons](../closing-by-contract.md#what-stays-open))
+- [known-n73-probe-dies-as-others-end](known-n73-probe-dies-as-others-end.md) ([script](../../checks/regressions/late-rows/known-n73-probe-dies-as-others-end.md))
+- [late-rows-shut-new-probes-out](late-rows-shut-new-probes-out.md) ([script](../../checks/regressions/late-rows/late-rows-shut-new-probes-out.md))
 - [later-shard-sees-an-outage](later-shard-sees-an-outage.md)
 - [made-up-source-is-missed-at-a-move](made-up-source-is-missed-at-a-move.md)
 - [missed-at-two-shards](missed-at-two-shards.md)
@@ -137,8 +148,10 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [page-exact-for-partial-region](page-exact-for-partial-region.md)
 - [released-catalog-does-not-open](released-catalog-does-not-open.md)
 - [resend-revives-a-finished-source](resend-revives-a-finished-source.md)
+- [restarted-probe-is-not-counted-missing](restarted-probe-is-not-counted-missing.md) ([script](../../checks/regressions/late-rows/restarted-probe-is-not-counted-missing.md))
 - [returning-member-restarts-wait-at-a-move](returning-member-restarts-wait-at-a-move.md)
 - [seventy-batches-revive-a-finished-source](seventy-batches-revive-a-finished-source.md)
+- [slow-stream-turns-a-death-into-an-outage](slow-stream-turns-a-death-into-an-outage.md) ([script](../../checks/regressions/late-rows/slow-stream-turns-a-death-into-an-outage.md))
 
 ## A late row arrives in one window, and lowers no count
 
@@ -331,6 +344,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [one-site-left-keeps-one-replica](one-site-left-keeps-one-replica.md)
 - [only-console-site-goes-unrefused](only-console-site-goes-unrefused.md) ([script](../../checks/regressions/copies/only-console-site-goes-unrefused.md))
 - [paused-agent-covers-unheard-time](paused-agent-covers-unheard-time.md) ([script](../../checks/regressions/connectors/paused-agent-covers-unheard-time.md))
+- [slow-probes-death-is-never-left-out](slow-probes-death-is-never-left-out.md) ([script](../../checks/regressions/sites/slow-probes-death-is-never-left-out.md))
+- [stuck-trio-is-never-left-out](stuck-trio-is-never-left-out.md) ([script](../../checks/regressions/sites/stuck-trio-is-never-left-out.md))
 - [waiting-reader-loses-its-input](waiting-reader-loses-its-input.md) ([script](../../checks/regressions/readers/waiting-reader-loses-its-input.md))
 - region-loses-rows-from-before-suspension ([script](../../checks/regressions/tables/region-loses-rows-from-before-suspension.md))
 - [renewed-alert-token-is-ignored](renewed-alert-token-is-ignored.md) ([script](../../checks/regressions/customers/renewed-alert-token-is-ignored.md))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.wire.Windows;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -27,6 +28,23 @@ class ClosingContractTest {
         before.crash();
         site.run(2000);
         PacedSource after = source("a").every(1000).startAt(phase);
+        site.run(15_000);
+        assertThat(after.lateWindows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soIsOneThatWasGivenUpOnAndWhoseFirstBatchMeetsAFrozenMember(int frozen) {
+        site.start().addProbes(6, false);
+        PacedSource before = source("a").startAt(0);
+        site.run(5000);
+        before.crash();
+        site.run(15_000).machine(frozen).pause();
+        PacedSource after =
+                new PacedSource(site, TestSite.STREAM, "a", frozen).every(1000).startAt(100);
+        site.world.runUntil(
+                () -> !after.sent.isEmpty() && after.sent.getFirst().receipt != null, Duration.ofSeconds(5));
+        after.stall(2000);
         site.run(15_000);
         assertThat(after.lateWindows()).isEmpty();
     }
@@ -70,12 +88,43 @@ class ClosingContractTest {
     void aSourceWithAShortSpanIsWaitedForInAnOutageOfThoseThatDeclareNone() {
         site.start();
         List<PacedSource> others = sources(8, TestSite.STREAM);
+        others.forEach(other -> other.every(1000));
         PacedSource quick = source("quick").declaring(1, 250).every(250).startAt(0);
         site.run(20_000).runToPhase(990);
         others.forEach(other -> other.stall(3000));
         quick.stall(3000);
         site.run(8000);
         assertThat(quick.lateWindows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {540, 760})
+    void andInABriefCutThatLeavesThemWithinTheirSecond(int cutMillis) {
+        site.start();
+        List<PacedSource> others = IntStream.range(0, 4)
+                .mapToObj(n -> source("s" + n).declaring(500, 1000).startAt(0))
+                .toList();
+        PacedSource quick = source("quick").declaring(1, 250).startAt(5);
+        site.run(20_000).runToPhase(2);
+        others.forEach(other -> other.stall(cutMillis));
+        quick.stall(cutMillis < 700 ? cutMillis : 3000);
+        site.run(8000);
+        assertThat(quick.lateWindows()).isEmpty();
+    }
+
+    @Test
+    void soIsOneThatUsesALongGraceInAnOutageOfItsLike() {
+        withLogs(8000).start();
+        List<PacedSource> others = sources(8, LOGS);
+        PacedSource seldom = new PacedSource(site, LOGS, "seldom", 0)
+                .declaring(100, 1000)
+                .every(5000)
+                .startAt(500);
+        site.run(18_000);
+        others.forEach(other -> other.stall(12_000));
+        seldom.stall(12_000);
+        site.run(20_000);
+        assertThat(seldom.lateWindows()).isEmpty();
     }
 
     @Test
@@ -140,7 +189,24 @@ class ClosingContractTest {
         long start = Windows.startMillis(site.run(12_000).runToPhase(100).window());
         site.save(0, TestSite.batch("a", start - 100, start + 100, true, 1));
         site.run(200).save(0, TestSite.batch("a", start + 299, start + 300, false, 0));
-        assertThat(site.run(5000).windows().get(Windows.of(start)).missing()).isOne();
+        assertThat(site.run(12_000).windows().get(Windows.of(start)).missing()).isOne();
+        SealedLog.SealedWindow read = site.await(reply -> site.ingest(0)
+                .sealedLog(TestSite.SITE)
+                .readWithArrivals(Windows.of(start), TestSite.STREAM, reply, () -> {}));
+        assertThat(read.absences().gaps()).containsExactly(new Absences.Stretch("a", start + 300, start + 1000));
+    }
+
+    @Test
+    void aSourceWhoseEmptyBatchesArriveInTimeIsNotMissingFromAWindowThatWaits() {
+        site.start().addProbes(4, false);
+        Probe quiet = site.addProbe(0, false).declare(500);
+        quiet.rows = 0;
+        long window = site.run(12_000).runToPhase(300).window();
+        quiet.fallSilent(3000);
+        site.run(12_000);
+        assertThat(site.windows().get(window).missing()).isOne();
+        assertThat(site.delayed.get(TestSite.SITE).get(window).missing()).isZero();
+        Promises.check(site);
     }
 
     @ParameterizedTest

@@ -95,8 +95,12 @@ final class Promises {
     private static void checkDelayedWindows(TestSite site, long last) {
         Map<Digest, Long> arrivals = arrivals(site);
         var counted = new HashMap<Long, Set<Digest>>();
+        // Late batches with no rows arrive only for missing_sources.
+        var empty = new HashMap<Digest, List<Long>>();
         var tooLate = new HashMap<Long, Map<Digest, List<Long>>>();
         receipts(site).forEach((batch, receipt) -> {
+            if (batch.rowCount() == 0 && !receipt.lateWindows().isEmpty())
+                empty.put(batch.digest(), receipt.lateWindows());
             long inTimeFrom = arrivals.getOrDefault(batch.digest(), Long.MAX_VALUE) - TestSite.LATENESS;
             for (long window = Windows.of(batch.from()); window <= Windows.of(batch.until() - 1); window++)
                 if (window >= inTimeFrom || !receipt.lateWindows().contains(window))
@@ -115,6 +119,7 @@ final class Promises {
                 held.addAll(windows.get(window).batches());
                 arrived.putAll(windows.get(window).arrivals());
             }
+            for (var each : empty.entrySet()) if (each.getValue().contains(window)) held.remove(each.getKey());
             assertThat(held.equals(counted.getOrDefault(window, Set.of()))
                             && arrived.equals(tooLate.getOrDefault(window, Map.of())))
                     .as("delayed window %d holds what had arrived", window - site.firstWindow)
@@ -152,8 +157,9 @@ final class Promises {
         for (ExportOutcome.SavedBatch saved : site.export(node, first, last)) {
             if (exported.put(saved.batch().digest(), saved.lateWindows()) != null)
                 throw new AssertionError("a batch is exported twice");
-            if (saved.arrived().orElse(-1)
-                    != arrivals.getOrDefault(saved.batch().digest(), -1L))
+            if (saved.batch().rowCount() > 0
+                    && saved.arrived().orElse(-1)
+                            != arrivals.getOrDefault(saved.batch().digest(), -1L))
                 throw new AssertionError("an export is wrong about when a batch arrived");
         }
         assertThat(exported.size()).as("batches exported by node " + node).isEqualTo(expected.size());

@@ -126,9 +126,11 @@ final class Lease {
         return dueMillis(window, progress) + slowMillis + HEADS_UP_MILLIS - millis();
     }
 
-    /** Since when it has owed a batch for a window. */
+    /** Since when it has owed a batch for a window, if it uses all of a long grace. */
     long owedSinceAt(long window, long nowMillis) {
-        long dueAt = availability.nowAt() - nowMillis + dueMillis(window, source.progress(window));
+        long pauseMillis = Math.max(
+                spanMillis(), source.stream.graceMillis() > Windows.LENGTH_MILLIS ? source.stream.graceMillis() : 0);
+        long dueAt = availability.nowAt() - nowMillis + source.progress(window) + pauseMillis;
         return source.budget.isSpent() ? dueAt : Math.max(dueAt, renewedAt);
     }
 

@@ -146,7 +146,7 @@ public final class OutageDetector {
             if (source.lease.heldRequests == 0) tally.heardAts.add(source.heardAt);
             if (overdueMillis > 0 && at - source.heardAt > source.pauseMillis())
                 tally.silences.add(new Silence(
-                        overdueMillis, source.stream, source.heardAt, source.newestUntil, source.lease.spanMillis()));
+                        overdueMillis, source.stream, source.heardAt, source.newestUntil, source.usualSpanMillis()));
             long delayMillis = delayMillis(source, nowMillis);
             if (delayMillis > 0) tally.delays.add(delayMillis);
         }

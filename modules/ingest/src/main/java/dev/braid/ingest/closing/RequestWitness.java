@@ -121,7 +121,7 @@ public final class RequestWitness {
         long now = peers.siteMillis();
         return 2
                         * roster.awaited().stream()
-                                .filter(source -> source.isCurrent(now - source.lease.spanMillis()))
+                                .filter(source -> source.isCurrent(now - source.usualSpanMillis()))
                                 .count()
                 > roster.awaitedCount();
     }

@@ -155,12 +155,18 @@ public final class Roster {
     }
 
     /** Notes a batch that this member took from its source, and returns the label to store it under. */
-    public Label take(Label batch, long nowMillis) {
+    public Label take(Label batch, BooleanSupplier isEmpty, long nowMillis) {
         if (batch.source().isCarrier()) return unawaited(batch, batch.source());
         Source source = source(batch.source());
+        // A run that follows a crash begins as any other, with an empty batch, and leaves a gap.
+        boolean isRestart =
+                !source.awaited && source.wasGivenUpOn && batch.from() > source.newestUntil && isEmpty.getAsBoolean();
         boolean isNew = source.newestUntil == 0 || batch.until() > source.stopsUntil;
         boolean isCurrent = batch.until() >= arrivalMillis(nowMillis) - source.stream.graceMillis();
-        boolean joins = isCurrent || (isNew && mayAnnounce(source, batch)) || comesOver(batch);
+        boolean joins = isCurrent
+                || (isNew && mayAnnounce(source, batch))
+                || (isRestart && mayHaveBeenHeldUp(source, batch))
+                || comesOver(batch);
         return hear(source, batch, SELF, joins, nowMillis);
     }
 
@@ -172,6 +178,7 @@ public final class Roster {
         // A taker that has restarted may have taken it for a new source's first.
         boolean isBacklog = !source.mayBeAnnounced()
                 && source.isRunning()
+                && batch.from() <= source.newestUntil
                 && batch.until() < openMillis() - Windows.DEADLINE_MILLIS;
         boolean joins = !source.awaited
                 && !isBacklog
@@ -537,7 +544,9 @@ public final class Roster {
         }
         if (taker != UNKNOWN) source.budget.measure(lagMillis);
         source.newestUntil = batch.until();
+        // The first batch only announces it, and its span means nothing.
         if (source.firstUntil == 0) source.firstUntil = batch.until();
+        else source.pace.add(batch.from(), batch.until());
         if (prompt) {
             source.promptUntil = batch.until();
             source.habits.paused(batch.until() - batch.from() > Windows.LENGTH_MILLIS + source.stream.graceMillis());
@@ -573,7 +582,9 @@ public final class Roster {
         if (source.triedAt == ReadThrough.NEVER) return false;
         long silentMillis = availability.uptimeMillisSince(source.triedAt);
         long behindMillis = nowMillis - source.progress(ledger.judgedBefore()) - silentMillis;
-        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.lease.spanMillis(), behindMillis));
+        long pauseMillis = Math.min(
+                LONGEST_PAUSE_MILLIS,
+                Math.max(Math.max(source.pace.longestMillis(), source.lease.spanMillis()), behindMillis));
         return silentMillis <= pauseMillis + source.stream.graceMillis();
     }
 
@@ -602,12 +613,16 @@ public final class Roster {
     }
 
     /** An old first batch is a backfill, unless trouble here may have held it up. */
-    private boolean mayAnnounce(Source source, Label batch) {
+    private boolean mayHaveBeenHeldUp(Source source, Label batch) {
         StreamDefinition stream = source.stream;
         long allowedMillis = availability.wasTroubledWithin(stream.failoverGraceMillis())
                 ? stream.outageGraceMillis()
                 : stream.failoverGraceMillis();
-        if (batch.until() < openMillis() - allowedMillis) return false;
+        return batch.until() >= openMillis() - allowedMillis;
+    }
+
+    private boolean mayAnnounce(Source source, Label batch) {
+        if (!mayHaveBeenHeldUp(source, batch)) return false;
         // A restart may have made this member forget a source that was given up on, and is now sending its backlog.
         long window = Windows.of(batch.until());
         long first = source.stopsUntil == Source.UNENDING ? window - Ledger.LOOKBACK_WINDOWS : window;

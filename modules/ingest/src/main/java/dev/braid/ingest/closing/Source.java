@@ -17,6 +17,7 @@ final class Source {
 
     final SourceId id;
     final CoveredTime coverage = new CoveredTime();
+    final Pace pace = new Pace();
     final Habits habits = new Habits();
     final Lease lease;
     final Budget budget;
@@ -135,14 +136,19 @@ final class Source {
         return newestUntil >= nowMillis - stream.graceMillis();
     }
 
-    /** How much longer than its span it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
+    /** How much longer than usual it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
     long overdueMillis(long at) {
-        return isRunning() && lease.heldRequests == 0 ? at - heardAt - lease.spanMillis() : 0;
+        return isRunning() && lease.heldRequests == 0 ? at - heardAt - usualSpanMillis() : 0;
     }
 
-    /** The longest time between two batches that it and its stream allow. */
+    /** A longer time between two batches is a silence. A long grace allows for sources that send seldom. */
     long pauseMillis() {
         long grace = stream.graceMillis();
-        return grace > Windows.LENGTH_MILLIS ? grace + TRANSIT_MILLIS : lease.spanMillis();
+        return grace > Windows.LENGTH_MILLIS ? grace + TRANSIT_MILLIS : usualSpanMillis();
+    }
+
+    /** See {@link Pace}. */
+    long usualSpanMillis() {
+        return hasJustBegun() ? lease.spanMillis() : Math.min(pace.longestMillis(), lease.spanMillis());
     }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided. */
 public final class Tally {
-    /** A running source that has sent nothing for so much longer than its span. */
-    record Silence(long millis, StreamDefinition stream, long heardAt, long untilMillis, int spanMillis) {}
+    /** A running source that has sent nothing for so much longer than usual. */
+    record Silence(long millis, StreamDefinition stream, long heardAt, long untilMillis, long spanMillis) {}
 
     /** A source that has sent its last batch, or gone to another shard. */
     record Ending(long heardAt, long fromMillis, long untilMillis, boolean isAMove) {}

@@ -208,7 +208,7 @@ public final class Admission {
         if (!hasRoom(content.roomBytes(), fetchedFor)) return null;
         if (own == null)
             own = taker == Roster.SELF
-                    ? roster.take(batch, peers.siteMillis())
+                    ? roster.take(batch, () -> store.batch(content).rowCount() == 0, peers.siteMillis())
                     : roster.copy(batch, taker, peers.siteMillis());
         if (inherit) {
             Marks marks = own.marks();

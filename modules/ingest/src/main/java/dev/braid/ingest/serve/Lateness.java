@@ -61,6 +61,15 @@ public final class Lateness {
         return known ? late : null;
     }
 
+    /** Whether the seal of one of a batch's late windows names its source as missing. */
+    boolean isMissed(Label batch, List<Long> lateWindows) {
+        for (long window : lateWindows)
+            if (window >= ledger.firstWindow()
+                    && seal(window) instanceof Seal seal
+                    && seal.missing().contains(batch.source())) return true;
+        return false;
+    }
+
     private @Nullable Seal seal(long window) {
         if (window >= ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS) return ledger.seal(window);
         if (window >= ledger.oldestKept() && cached.get(window) instanceof Seal seal) return seal;

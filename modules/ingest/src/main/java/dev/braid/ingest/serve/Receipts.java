@@ -19,6 +19,7 @@ import dev.braid.ingest.store.HeapShare;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Notice;
+import dev.braid.ingest.store.Placeholder;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
@@ -404,9 +405,15 @@ public final class Receipts {
         return false;
     }
 
+    /** One with no rows matters only if it shows that a source which was given up on had none. */
+    private boolean mustArrive(Waiting batch, List<Long> late) {
+        return announcer.concerns(batch.label, batch.content)
+                || (!Placeholder.is(batch.label) && lateness.isMissed(batch.label, late));
+    }
+
     /** If not, it is announced, and considered again after that. */
     private boolean isSureToArrive(Waiting batch, List<Long> late) {
-        if (batch.announcement == Announcement.DONE || !announcer.concerns(batch.label, batch.content)) return true;
+        if (batch.announcement == Announcement.DONE || !mustArrive(batch, late)) return true;
         if (batch.announcement == Announcement.UNDER_WAY) return false;
         batch.announcement = Announcement.UNDER_WAY;
         announcer.announce(batch.label, batch.content, late, refusal -> {

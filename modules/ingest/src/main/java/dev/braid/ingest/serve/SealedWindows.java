@@ -206,7 +206,7 @@ public final class SealedWindows {
         for (SourceId source : seal.missing()) if (source.countsIn(read.stream)) covered.put(source, new ArrayList<>());
         for (Label label : covering) {
             if (covered.get(label.source()) instanceof List<Absences.Stretch> its)
-                its.add(Absences.Stretch.ofBatch(label.source().name(), label.from(), label.until(), label.last()));
+                its.add(new Absences.Stretch(label.source().name(), label.from(), owesNothingUntil(label, covering)));
         }
         var gaps = new ArrayList<Absences.Stretch>();
         covered.forEach((source, its) -> gaps.addAll(
@@ -221,9 +221,21 @@ public final class SealedWindows {
                         .toList());
     }
 
+    /** After its last batch, a source owes nothing until its next run. */
+    private static long owesNothingUntil(Label batch, List<Label> ofItsWindow) {
+        if (!batch.last()) return batch.until();
+        return ofItsWindow.stream()
+                .filter(later ->
+                        later.source().equals(batch.source()) && later.from() >= batch.until() && !later.equals(batch))
+                .mapToLong(Label::from)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Those of some late rows that their own windows have done without. */
     private static List<LateRows> tooLate(Read read, List<LateRows> arrived) {
         return arrived.stream()
+                .filter(late -> late.batch().rowCount() > 0)
                 .map(late -> late.before(read.window))
                 .filter(late -> !late.windows().isEmpty())
                 .flatMap(late -> late.batch().isOnDisk() ? Stream.of(late) : late.parts().stream())

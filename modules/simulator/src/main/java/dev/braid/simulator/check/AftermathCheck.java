@@ -63,13 +63,23 @@ public final class AftermathCheck {
         if (now > Windows.endMillis(window) && (isHalfSilent(trio, window) || awaitsAnOutage(trio, window))) return;
         if (calm == null || !calm.members().equals(members)) calm = new Calm(members, now);
         calms.put(trio.name(), calm);
-        long waitedMillis = now - Math.max(calm.sinceMillis(), Windows.endMillis(window));
+        long waitedMillis = now
+                - Math.max(Math.max(calm.sinceMillis(), Windows.endMillis(window)), lastAnsweredMillis(trio, window));
         long graceMillis = Objects.requireNonNull(cluster.catalog().findStream(DrawnGeography.MEASUREMENTS))
                 .failoverGraceMillis();
         if (waitedMillis > graceMillis + SLACK_MILLIS)
             throw new Violation(
                     "waited-too-long",
                     "window " + window + " of " + trio.name() + " has waited " + waitedMillis + " ms with no fault");
+    }
+
+    /** A dead source's last request may have waited for the seal before. Until that was answered, it was not silent. */
+    private long lastAnsweredMillis(Trio trio, long window) {
+        return sources.stream()
+                .filter(source -> source.site.name().equals(trio.site()) && source.isGoneIn(window))
+                .mapToLong(source -> source.advancedMillis(window))
+                .max()
+                .orElse(0);
     }
 
     /** An operation may isolate a site, and with it a member that another site has borrowed. */

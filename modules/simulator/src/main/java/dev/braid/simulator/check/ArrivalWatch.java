@@ -6,6 +6,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.LateRows;
+import dev.braid.ingest.Absences;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
 import dev.braid.simulator.client.SentBatch;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Notes when each late batch arrived, which no receipt says. It must do so once, after the windows that it missed, and no
@@ -36,7 +38,9 @@ public final class ArrivalWatch {
 
     private record Arrival(long window, List<Long> lateWindows) {}
 
-    private record Awaited(SentBatch sent, List<Long> lateWindows, long receiptWindow) {}
+    private record Filling(String source, long from) {}
+
+    private record Awaited(SentBatch sent, List<Long> lateWindows, AtomicLong receiptWindow) {}
 
     private final SimulatedCluster cluster;
     private final List<SimulatedSource> sources;
@@ -46,6 +50,7 @@ public final class ArrivalWatch {
     private final List<Awaited> awaited = new ArrayList<>();
     private final Set<Place> read = new HashSet<>();
     private final Map<Key, Arrival> arrivals = new HashMap<>();
+    private final Map<Filling, Long> fillings = new HashMap<>();
     private int turn;
 
     public ArrivalWatch(SimulatedCluster cluster, List<SimulatedSource> sources) {
@@ -83,13 +88,27 @@ public final class ArrivalWatch {
                 next < source.batches.size() && source.batches.get(next).receipt instanceof SaveOutcome.Saved receipt;
                 next++) {
             SentBatch sent = source.batches.get(next);
-            if (sent.batch.rowCount() > 0 && !receipt.lateWindows().isEmpty())
-                awaited.add(new Awaited(sent, receipt.lateWindows(), Windows.of(cluster.world.millis())));
+            if (!receipt.lateWindows().isEmpty())
+                await(new Awaited(sent, receipt.lateWindows(), new AtomicLong(Windows.of(cluster.world.millis()))));
         }
         seen.put(source.name, next);
     }
 
+    /** A receipt's window is the one on its site's clock, which is ahead if the whole trio has started under a wrong one. */
+    private void await(Awaited batch) {
+        awaited.add(batch);
+        Trio trio = trioOf(batch);
+        for (NodeId node : trio.members())
+            if (cluster.running(node) instanceof SimulatedCluster.Running running)
+                cluster.machine(node)
+                        .run(() -> running.member().ingest().readSiteClock(trio.name(), millis -> {
+                            if (millis != Long.MAX_VALUE)
+                                batch.receiptWindow.accumulateAndGet(Windows.of(millis), Math::max);
+                        }));
+    }
+
     private boolean hasArrived(Awaited batch) {
+        if (batch.sent.batch.rowCount() == 0) return hasFilledItsTime(batch.sent);
         Arrival arrival = arrivals.get(new Key(batch.sent.stream, batch.sent.batch.digest()));
         if (arrival == null) return false;
         if (!arrival.lateWindows.equals(batch.lateWindows) || arrival.window <= batch.lateWindows.getLast())
@@ -97,6 +116,13 @@ public final class ArrivalWatch {
         batch.sent.arrivedIn = arrival.window;
         cluster.census.add("effect", "a late batch arrived");
         return true;
+    }
+
+    /** An empty batch arrives only if its source is missing from one of its windows. */
+    private boolean hasFilledItsTime(SentBatch sent) {
+        Long window = fillings.get(new Filling(sent.batch.source(), sent.batch.from()));
+        if (window != null) sent.arrivedIn = window;
+        return window != null;
     }
 
     /** Asks for the windows in which it may have arrived. False if those have expired. */
@@ -110,7 +136,7 @@ public final class ArrivalWatch {
         long opened = firstWindowOf(trio);
         long first = Math.max(batch.lateWindows.getLast() + 1, opened);
         // The site's clock may be a little ahead of the world's.
-        long last = Math.max(batch.receiptWindow + 1, opened);
+        long last = Math.max(batch.receiptWindow.get() + 1, opened);
         boolean allRead = true;
         for (long window = Math.max(first, log.oldestKept()); window <= last; window++) {
             var place = new Place(trio.name(), batch.sent.stream, window);
@@ -122,7 +148,8 @@ public final class ArrivalWatch {
                                 place.window, place.stream, found -> note(place, found), () -> {}));
         }
         if (allRead && mayHaveMoved(batch)) return true;
-        if (allRead && first >= log.oldestKept()) throw new Violation("never-arrived", batch.toString());
+        if (allRead && first >= log.oldestKept() && batch.sent.batch.rowCount() > 0)
+            throw new Violation("never-arrived", batch.toString());
         return !allRead;
     }
 
@@ -148,6 +175,8 @@ public final class ArrivalWatch {
 
     private void note(Place place, SealedLog.SealedWindow found) {
         read.add(place);
+        for (Absences.Stretch filled : found.absences().filled())
+            fillings.put(new Filling(filled.source(), filled.from()), place.window);
         for (LateRows late : found.arrivals()) {
             var arrival = new Arrival(place.window, late.windows());
             Arrival known =

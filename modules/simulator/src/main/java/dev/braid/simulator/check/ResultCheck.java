@@ -60,9 +60,10 @@ public final class ResultCheck {
             for (SentBatch sent : source.batches) {
                 for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
                     byWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(sent);
-                byArrival
-                        .computeIfAbsent(sent.arrivedIn, _ -> new ArrayList<>())
-                        .add(sent);
+                if (sent.batch.rowCount() > 0)
+                    byArrival
+                            .computeIfAbsent(sent.arrivedIn, _ -> new ArrayList<>())
+                            .add(sent);
             }
     }
 

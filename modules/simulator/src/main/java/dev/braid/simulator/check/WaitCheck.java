@@ -125,6 +125,7 @@ public final class WaitCheck {
             long sinceMillis = Math.max(
                     Math.max(Windows.endMillis(sealedBefore), probe.dueMillis(sealedBefore) - stream.graceMillis() / 2),
                     isUndeclared ? heldMillis + RECONNECT_MILLIS : Math.max(heldMillis, doubtedMillis));
+            sinceMillis = Math.max(sinceMillis, probe.advancedMillis(sealedBefore));
             if (world.millis() - sinceMillis > allowedMillis)
                 throw new Violation(
                         "waited-too-long",

@@ -18,6 +18,8 @@ public final class SentBatch {
     /** The window in which its late rows arrived, once that is known. */
     public long arrivedIn = Long.MAX_VALUE;
 
+    long receiptMillis;
+
     @Nullable
     NodeId firstOfferedTo;
 

@@ -221,6 +221,17 @@ public final class SimulatedSource {
         return coveredUntil + declaration.spanMillis();
     }
 
+    /** When it last got further towards a window that it has yet to cover, which starts its lease again. Otherwise 0. */
+    public long advancedMillis(long window) {
+        long millis = 0;
+        for (SentBatch sent : batches.reversed()) {
+            if (sent.receipt != null && sent.batch.until() >= Windows.endMillis(window)) return 0;
+            if (sent.lastWindow() < window - 1 && millis > 0) break;
+            millis = Math.max(millis, sent.receiptMillis);
+        }
+        return millis;
+    }
+
     /** Whether it has sent a heads-up for a window. */
     public boolean hasWarnedOf(long window) {
         return warnedUntil > Windows.startMillis(window);
@@ -327,6 +338,7 @@ public final class SimulatedSource {
     }
 
     private void saved(SentBatch sent, SaveOutcome.Saved receipt) {
+        sent.receiptMillis = world.millis();
         if (!introduced
                 || dead
                 || !receipt.lateWindows().isEmpty()
