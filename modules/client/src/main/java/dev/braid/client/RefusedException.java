@@ -41,6 +41,11 @@ public final class RefusedException extends IOException {
         return status == 422 && reason.contains("older than");
     }
 
+    /** It says nothing of the other nodes, which may have the window. */
+    boolean saysNotKept() {
+        return status == 410 && reason.contains("no longer kept");
+    }
+
     /** It holds only for its own request. Another, which arrives when the batch no longer is ahead, saves it. */
     boolean saysAhead() {
         return status == 422 && reason.contains("ahead of");

@@ -218,11 +218,12 @@ public final class WindowReader implements AutoCloseable {
 
     private synchronized void failed(int node, IOException cause) {
         trouble = cause;
-        if (!(cause instanceof RefusedException)) return;
+        if (!(cause instanceof RefusedException refusal)) return;
         if (refusing.isEmpty() || !listening.isEmpty()) refusedSinceNanos = System.nanoTime();
         refusing.add(node);
         // A node that is down, or was retired long ago, never refuses.
-        boolean lasts = refusing.size() * 2 >= nodes.count()
+        boolean lasts = !refusal.saysNotKept()
+                && refusing.size() * 2 >= nodes.count()
                 && System.nanoTime() - refusedSinceNanos > LASTING_REFUSAL.toNanos();
         boolean all = ++refusalsInARow >= Nodes.REFUSALS_IN_A_ROW && refusing.size() == nodes.count();
         if ((all || lasts) && failure == null) failure = cause;

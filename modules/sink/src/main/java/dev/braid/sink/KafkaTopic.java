@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -48,6 +50,10 @@ final class KafkaTopic implements Destination {
     private static final short COPIES = 3;
 
     private static final int QUIET_SECONDS = 5;
+
+    /** About as long as a transaction is open. */
+    private static final Duration LOOKING_PAUSE = Duration.ofMillis(5);
+
     private static final String NO_TRANSACTIONS = "The brokers don't start transactions. That takes as many of them as"
             + " their transaction.state.log.replication.factor (3 by default) and transaction.state.log.min.isr";
 
@@ -57,7 +63,6 @@ final class KafkaTopic implements Destination {
     static final class Tenure {
         private long startedMillis;
         private boolean begun;
-        private boolean hasDelivered;
         private boolean wasFenced;
 
         Tenure() {
@@ -73,23 +78,27 @@ final class KafkaTopic implements Destination {
     private final Properties settings;
     private final TopicPartition partition;
     private final String query;
-    private final boolean mayHaveExpired;
+    private final long expiredBefore;
+    private final String transactionalId;
     private final KafkaProducer<String, String> producer;
     private long leastOffset;
 
     /** Past the marker of an abort, which may still be on its way. */
     private long leastEnd;
 
-    /** @param mayHaveExpired whether the user has said where to begin if the topic's records have all expired */
-    KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired, Tenure tenure)
-            throws IOException {
+    /**
+     * @param expiredBefore the topic's first offset when the user said where to go on without its records, or zero. That word is
+     *     spent once further records have expired.
+     */
+    KafkaTopic(Properties settings, String topic, String query, long expiredBefore, Tenure tenure) throws IOException {
         this.tenure = tenure;
         this.settings = settings;
         partition = new TopicPartition(topic, 0);
         this.query = query;
-        this.mayHaveExpired = mayHaveExpired;
+        this.expiredBefore = expiredBefore;
         Properties own = with(Map.of());
         own.putIfAbsent("transactional.id", "braid-sink." + topic);
+        transactionalId = own.getProperty("transactional.id");
         own.putIfAbsent("compression.type", "zstd");
         own.putIfAbsent("max.request.size", Integer.toString(32 << 20));
         try {
@@ -134,7 +143,6 @@ final class KafkaTopic implements Destination {
             producer.commitTransaction();
             // The commit's marker takes an offset too.
             leastOffset = offset + 2;
-            tenure.hasDelivered = true;
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         } catch (InterruptedException e) {
@@ -221,21 +229,40 @@ final class KafkaTopic implements Destination {
     private void yieldToASuccessor() throws InterruptedException {
         long owner = lastOwnersStart();
         for (int waited = 0; tenure.wasFenced && owner == tenure.startedMillis && waited < QUIET_SECONDS; waited++) {
-            Thread.sleep(Duration.ofSeconds(1));
+            watchForAnotherTopic(Duration.ofSeconds(1));
             owner = lastOwnersStart();
         }
         if (owner > tenure.startedMillis) throw new MalformedException("another sink has taken the topic over");
         tenure.wasFenced = false;
     }
 
+    /** Two topics' sinks with one id would shut each other out for ever. Brokers from Kafka 3.0 on tell where it is writing. */
+    private void watchForAnotherTopic(Duration time) throws InterruptedException {
+        long deadline = System.nanoTime() + time.toNanos();
+        try (Admin admin = Admin.create(settings)) {
+            for (; System.nanoTime() - deadline < 0; Thread.sleep(LOOKING_PAUSE))
+                for (TopicPartition written : admin.describeTransactions(List.of(transactionalId))
+                        .description(transactionalId)
+                        .toCompletionStage()
+                        .thenApply(TransactionDescription::topicPartitions)
+                        .exceptionally(_ -> Set.of())
+                        .toCompletableFuture()
+                        .join())
+                    if (!written.equals(partition))
+                        throw new MalformedException("the transactional.id " + transactionalId
+                                + " is in use for the topic " + written.topic() + " too; give each sink its own");
+        }
+    }
+
     private OptionalLong lastWindow() {
         Optional<ConsumerRecord<String, String>> last = lastRecord("read_committed");
         if (last.isPresent()) return windowOf(String.valueOf(last.get().key()));
         try (var all = consumer("read_uncommitted")) {
-            if ((!mayHaveExpired || tenure.hasDelivered)
-                    && all.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > 0)
-                throw new MalformedException(
-                        "the records of " + partition.topic() + " have expired, so say where to go on with --from");
+            long start = all.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
+            if (start > 0 && start != expiredBefore)
+                throw new MalformedException("the records of " + partition.topic()
+                        + " have expired, so say where to go on: --from WINDOW --expired " + partition.topic() + "="
+                        + start);
         }
         return OptionalLong.empty();
     }

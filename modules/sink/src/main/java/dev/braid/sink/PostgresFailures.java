@@ -17,6 +17,7 @@ final class PostgresFailures {
     /** What else a restore takes away for a while: the database, a schema, a column or a right. */
     private static final Set<String> MISSING = Set.of("3D000", "3F000", "42703", "42501");
 
+    /** The driver says this for a missing password, but also when a server that is short of processes won't begin TLS. */
     private static final String REFUSED_LOGIN = "08004";
 
     /** PgBouncer gives this state to all its own errors, so only the text tells a refused login from a full pool. */
@@ -41,7 +42,7 @@ final class PostgresFailures {
         String message = "PostgreSQL: " + cause.getMessage();
         String state = Objects.requireNonNullElse(cause.getSQLState(), "08");
         boolean passing = switch (state) {
-            case REFUSED_LOGIN -> false;
+            case REFUSED_LOGIN -> hasDelivered;
             case OF_POOLER -> !REFUSED_BY_POOLER.matcher(message).find();
             case NO_SUCH_TABLE -> true;
             default -> PASSING.contains(state.substring(0, 2)) || (hasDelivered && MISSING.contains(state));

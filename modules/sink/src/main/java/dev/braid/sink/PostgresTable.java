@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import dev.braid.client.ExactJson;
 import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -37,7 +38,8 @@ final class PostgresTable implements Destination {
 
     private static final String KEY_TAKEN = "23505";
     private static final String NOT_IN_ENCODING = "22P05";
-    private static final ObjectWriter ASCII = new ObjectMapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+    private static final ObjectMapper JSON = ExactJson.mapper().build();
+    private static final ObjectWriter ASCII = JSON.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
     private final PostgresSession session;
     private final PostgresFailures failures;
@@ -183,10 +185,27 @@ final class PostgresTable implements Destination {
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
                 throw new IOException("PostgreSQL: the table has lost its newest windows");
+            else if (hasOtherRows(window)) throw ofAnotherSink(table, window);
             failures.delivered();
         } catch (SQLException e) {
             throw failures.of(e);
         }
+    }
+
+    /** Whether what another sink has written for a window shows that it gets other rows, as another tenant's does. */
+    private boolean hasOtherRows(WindowReader.Window window) throws SQLException, IOException {
+        List<List<String>> found = session.run(
+                "SELECT rows FROM " + table + " WHERE query = ? AND window_number = ?",
+                List.of(query, window.window()));
+        if (found.isEmpty()) return false;
+        JsonNode rows = JSON.readTree(found.getFirst().getFirst());
+        if (!rows.isNull()) return !rows.toString().equals(window.rows().toString());
+        return window.rows().isEmpty() || (typed != null && mayReadTyped && typed.hasOtherRows(window));
+    }
+
+    private static MalformedException ofAnotherSink(String name, WindowReader.Window window) {
+        return new MalformedException(name + " has other rows for window " + window.window()
+                + ", as from another sink; give each sink a --table in a schema of its own");
     }
 
     /** If so, only its typed rows are missing. */
@@ -212,8 +231,7 @@ final class PostgresTable implements Destination {
             } catch (SQLException e) {
                 if (!KEY_TAKEN.equals(e.getSQLState())) throw e;
             }
-        throw new MalformedException(apart.table + " has other rows with the keys of window " + window.window()
-                + ", as from another sink; give each sink a --table in a schema of its own");
+        throw ofAnotherSink(apart.table, window);
     }
 
     /** The condition of each write, since a restore may change the tables and leave the connection open. It adds its parameters. */

@@ -10,7 +10,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
@@ -78,6 +80,12 @@ public final class SinkCommand implements Tool {
         @Option(names = "--kafka-settings", paramLabel = "FILE", description = "Client properties, such as for TLS.")
         @Nullable
         Path settings;
+
+        @Option(
+                names = "--expired",
+                paramLabel = "TOPIC=OFFSET",
+                description = "Goes on at --from in a topic whose records have all expired. The sink names the offset.")
+        Map<String, Long> expired = new HashMap<>();
     }
 
     static final class Postgres {
@@ -100,6 +108,8 @@ public final class SinkCommand implements Tool {
         Nodes cluster = Nodes.fromOptions(nodes, tokenFile, authority);
         if (target.kafka != null && queries.size() > 1 && !target.kafka.topic.contains(QUERY_NAME))
             throw new MalformedException("each query needs a topic of its own, as with --topic 'braid.{query}'");
+        if (target.kafka != null && !target.kafka.expired.isEmpty() && from == null)
+            throw new MalformedException("--expired goes with --from");
         var deliveries = new ArrayList<Delivery>();
         for (String query : queries)
             deliveries.add(
@@ -122,6 +132,7 @@ public final class SinkCommand implements Tool {
                     "topics can't share a transactional.id; leave it out, or run a sink for each query");
         settings.setProperty("bootstrap.servers", kafka.brokers);
         var tenure = new KafkaTopic.Tenure();
-        return () -> new KafkaTopic(settings, kafka.topic.replace(QUERY_NAME, query), query, from != null, tenure);
+        String topic = kafka.topic.replace(QUERY_NAME, query);
+        return () -> new KafkaTopic(settings, topic, query, kafka.expired.getOrDefault(topic, 0L), tenure);
     }
 }

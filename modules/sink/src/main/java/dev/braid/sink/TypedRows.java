@@ -92,20 +92,35 @@ final class TypedRows {
 
     /** Inserts the {@link #values} in its one parameter, if {@code windows} has the row of their window. */
     String insert(WindowReader.Window window, String windows) {
+        return "INSERT INTO " + table + " (window_time, window_row, " + each(names(window), TypedRows::quoted) + ") "
+                + given(window, windows);
+    }
+
+    private String given(WindowReader.Window window, String windows) {
         List<String> names = names(window);
         UnaryOperator<String> declared = name -> quoted(name) + " " + (isTime(name) ? "bigint" : types.get(name));
         UnaryOperator<String> value = name -> (isTime(name) ? FROM_MILLIS : "%s").formatted("given." + quoted(name));
-        return "INSERT INTO " + table + " (window_time, window_row, " + each(names, TypedRows::quoted) + ") SELECT "
-                + windows + ".window_start, window_row, " + each(names, value) + " FROM " + windows
+        return "SELECT " + windows + ".window_start, window_row, " + each(names, value) + " FROM " + windows
                 + ", ROWS FROM (json_to_recordset(?::json) AS (" + each(names, declared) + ")) WITH ORDINALITY given ("
                 + each(names, TypedRows::quoted) + ", window_row)";
     }
 
     /** The same, without the rows that the table has with the very same values. */
     String insertMissing(WindowReader.Window window, String windows) {
-        return insert(window, windows) + " EXCEPT SELECT window_time, window_row, "
-                + each(names(window), TypedRows::quoted) + " FROM " + table + " WHERE window_time = to_timestamp("
-                + window.window() + ")";
+        return insert(window, windows) + " EXCEPT " + stored(window);
+    }
+
+    /** Whether the table has rows of a window that isn't empty, and they are not these. */
+    boolean hasOtherRows(WindowReader.Window window) throws SQLException, IOException {
+        String sql = "WITH one AS (SELECT to_timestamp(" + window.window() + ") AS window_start), own AS ("
+                + given(window, "one") + "), kept AS (" + stored(window) + ") SELECT FROM kept WHERE"
+                + " EXISTS (TABLE own EXCEPT TABLE kept) OR EXISTS (TABLE kept EXCEPT TABLE own) LIMIT 1";
+        return !session.run(sql, List.of(values(window).toString())).isEmpty();
+    }
+
+    private String stored(WindowReader.Window window) {
+        return "SELECT window_time, window_row, " + each(names(window), TypedRows::quoted) + " FROM " + table
+                + " WHERE window_time = to_timestamp(" + window.window() + ")";
     }
 
     /** PostgreSQL's text can't hold U+0000. */

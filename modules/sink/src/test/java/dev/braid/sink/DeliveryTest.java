@@ -51,6 +51,23 @@ class DeliveryTest {
     }
 
     @Test
+    void aWindowThatOneNodeLacksIsAwaitedFromTheOtherWhichIsDown() throws Exception {
+        try (var lacking = new ScriptedNode();
+                var keeping = new ScriptedNode()) {
+            lacking.oldest = 1015;
+            keeping.end = 1020;
+            // With the reader's pauses, these outlast the 10 s after which other refusals are final.
+            keeping.unservedRequests = 60;
+            Destination destination = destination(() -> 1010, window -> {
+                throw new MalformedException("went on at " + window);
+            });
+            var delivery = new Delivery(
+                    Nodes.of("t", lacking.url(), keeping.url()), "q", WindowReader.NEWEST, () -> destination);
+            assertThatThrownBy(delivery::run).hasMessage("went on at 1011");
+        }
+    }
+
+    @Test
     void aMendedQueryIsTakenUpAgainWhileOthersRun() throws Exception {
         try (var stopped = new ScriptedNode();
                 var running = new ScriptedNode()) {

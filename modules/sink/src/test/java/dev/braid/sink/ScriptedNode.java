@@ -16,6 +16,8 @@ final class ScriptedNode implements AutoCloseable {
 
     volatile long end = FIRST;
     volatile boolean dropped;
+    volatile long oldest;
+    volatile int unservedRequests;
     volatile String padding = "";
     final AtomicInteger asked = new AtomicInteger();
 
@@ -37,17 +39,22 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private void serve(HttpExchange exchange) throws IOException {
-        this.asked.incrementAndGet();
-        if (dropped) {
-            byte[] refusal = "{\"error\":\"the query was dropped\"}".getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(410, refusal.length);
-            try (OutputStream out = exchange.getResponseBody()) {
-                out.write(refusal);
-            }
-            return;
+        String query = exchange.getRequestURI().getQuery();
+        long from = query == null ? end - 1 : Long.parseLong(query.substring("from=".length()));
+        if (asked.incrementAndGet() <= unservedRequests) refuse(exchange, 503, "starting");
+        else if (dropped) refuse(exchange, 410, "the query was dropped");
+        else if (from < oldest) refuse(exchange, 410, "window " + from + " is no longer kept");
+        else serveFrom(from, exchange);
+    }
+
+    private static void refuse(HttpExchange exchange, int status, String reason) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        try (OutputStream out = exchange.getResponseBody()) {
+            out.write(("{\"error\":\"" + reason + "\"}").getBytes(StandardCharsets.UTF_8));
         }
-        String asked = exchange.getRequestURI().getQuery();
-        long from = asked == null ? end - 1 : Long.parseLong(asked.substring("from=".length()));
+    }
+
+    private void serveFrom(long from, HttpExchange exchange) throws IOException {
         exchange.sendResponseHeaders(200, 0);
         try (OutputStream out = exchange.getResponseBody()) {
             for (long window = from; window < Math.min(end, from + 7); window++)

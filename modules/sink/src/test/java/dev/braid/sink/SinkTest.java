@@ -41,14 +41,17 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -146,6 +149,7 @@ class SinkTest {
                 assertWhatARestoreTakesAwayIsAwaited(url, statement);
                 assertAWindowIsNeverRecordedWithoutItsTypedRows(url, statement);
                 assertRowsThatOnlyTheTypedTableLostComeAgain(url, statement);
+                assertSinksThatShareATableGoOnOnlyWithEqualRows(url);
                 assertTheManualsViewReadsAnyText(url, statement);
                 assertTypedColumnsKeepEveryValueAndFollowTheQuery(url, statement);
                 assertNoStatementIsLeftInAPoolersSession(url, statement);
@@ -274,6 +278,32 @@ class SinkTest {
         }
     }
 
+    private static void assertSinksThatShareATableGoOnOnlyWithEqualRows(String url) throws Exception {
+        Map<String, Type.Kind> columns = Map.of(
+                "n", Type.Kind.DECIMAL, "x", Type.Kind.DOUBLE, "at", Type.Kind.TIMESTAMP, "t", Type.Kind.VARCHAR);
+        String row = "{\"n\": 0.10, \"x\": 1.0E-7, \"at\": 1700000000123, \"t\": \"\u00e9 \\u0000\"}";
+        String another = "{\"n\": 0.11, \"x\": null, \"at\": 1, \"t\": null}";
+        List<String> results = List.of("[]", "[" + row + "]", "[" + another + "]", "[" + row + "," + another + "]");
+        for (boolean typed : new boolean[] {false, true}) {
+            String query = "shared_" + typed;
+            try (var one = new PostgresTable(url, null, "together", query, typed, new PostgresFailures());
+                    var other = new PostgresTable(url, null, "together", query, typed, new PostgresFailures())) {
+                long number = 0;
+                for (String first : results)
+                    for (String second : results) {
+                        one.resume();
+                        other.resume();
+                        one.write(withRows(++number, columns, first));
+                        WindowReader.Window again = withRows(number, columns, second);
+                        if (first.equals(second)) other.write(again);
+                        else
+                            assertThatThrownBy(() -> other.write(again), "%s after %s", second, first)
+                                    .hasMessageContaining("another sink");
+                    }
+            }
+        }
+    }
+
     private static void assertRowsThatOnlyTheTypedTableLostComeAgain(String url, Statement admin) throws Exception {
         try (var table = typed(url, "braid_windows", "apart")) {
             table.resume();
@@ -379,15 +409,71 @@ class SinkTest {
                 .hasMessageContaining("no more");
     }
 
+    @Test
+    void aRejectedConnectionIsFinalOnlyUntilTheSettingsHaveWorked() {
+        var failures = new PostgresFailures();
+        var rejected = new SQLException("An error occurred while setting up the SSL connection.", "08004");
+        assertThatThrownBy(() -> {
+                    throw failures.of(rejected);
+                })
+                .isInstanceOf(MalformedException.class);
+        failures.delivered();
+        assertThat(failures.of(rejected)).hasMessageContaining("SSL");
+    }
+
+    private static void assertTheUsersWordOnExpiredRecordsCountsOnce(String broker) throws Exception {
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", broker);
+        var partition = new TopicPartition("expiring", 0);
+        try (var admin = Admin.create(settings)) {
+            for (long given = 0; given <= 2; given += 2) {
+                try (var topic = new KafkaTopic(settings, "expiring", "q", given, new KafkaTopic.Tenure())) {
+                    assertThat(topic.resume()).isEmpty();
+                    topic.write(window(1));
+                }
+                // A commit returns before its marker is in the log.
+                while (admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(-1)))
+                                .lowWatermarks()
+                                .get(partition)
+                                .get()
+                                .lowWatermark()
+                        < given + 2) Thread.sleep(10);
+                try (var topic = new KafkaTopic(settings, "expiring", "q", given, new KafkaTopic.Tenure())) {
+                    assertThatThrownBy(topic::resume)
+                            .isInstanceOf(MalformedException.class)
+                            .hasMessageEndingWith("--expired expiring=" + (given + 2));
+                }
+            }
+        }
+    }
+
+    private static void assertASinkGivesUpAnIdThatAnotherTopicsHas(String broker) throws Exception {
+        var settings = new Properties();
+        settings.putAll(Map.of("bootstrap.servers", broker, "transactional.id", "both"));
+        var tenure = new KafkaTopic.Tenure();
+        try (var first = new KafkaTopic(settings, "left", "q", 0, tenure);
+                var other = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+                var again = new KafkaTopic(settings, "left", "q", 0, tenure)) {
+            first.resume();
+            first.write(window(1));
+            other.initTransactions();
+            assertThatThrownBy(() -> first.write(window(2))).isInstanceOf(IOException.class);
+            other.beginTransaction();
+            other.send(new ProducerRecord<>("grouped", "q/2", "{}")).get();
+            assertThatThrownBy(again::resume).hasMessageContaining("in use for the topic grouped");
+            other.commitTransaction();
+        }
+    }
+
     private static void assertTheLaterSinkWinsWhateverItsClock(String broker) throws Exception {
         var settings = new Properties();
         settings.setProperty("bootstrap.servers", broker);
         var fast = new KafkaTopic.Tenure(2000);
         for (KafkaTopic.Tenure tenure : List.of(fast, new KafkaTopic.Tenure(1000)))
-            try (var topic = new KafkaTopic(settings, "skewed", "q", false, tenure)) {
+            try (var topic = new KafkaTopic(settings, "skewed", "q", 0, tenure)) {
                 topic.write(window(topic.resume().orElse(0) + 1));
             }
-        try (var topic = new KafkaTopic(settings, "skewed", "q", false, fast)) {
+        try (var topic = new KafkaTopic(settings, "skewed", "q", 0, fast)) {
             assertThatThrownBy(topic::resume).hasMessageContaining("taken the topic over");
         }
     }
@@ -395,11 +481,11 @@ class SinkTest {
     private static void assertAGroupInTheSettingsKeepsItsOffsets(String broker) throws Exception {
         var settings = new Properties();
         settings.putAll(Map.of("bootstrap.servers", broker, "group.id", "readers", "auto.commit.interval.ms", "0"));
-        try (var topic = new KafkaTopic(settings, "grouped", "q", false, new KafkaTopic.Tenure())) {
+        try (var topic = new KafkaTopic(settings, "grouped", "q", 0, new KafkaTopic.Tenure())) {
             topic.resume();
             topic.write(window(1));
         }
-        try (var topic = new KafkaTopic(settings, "grouped", "q", false, new KafkaTopic.Tenure());
+        try (var topic = new KafkaTopic(settings, "grouped", "q", 0, new KafkaTopic.Tenure());
                 var admin = Admin.create(settings)) {
             assertThat(topic.resume()).hasValue(1);
             assertThat(admin.listConsumerGroupOffsets("readers")
@@ -535,6 +621,8 @@ class SinkTest {
             assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
             assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(broker);
             assertAGroupInTheSettingsKeepsItsOffsets(broker);
+            assertASinkGivesUpAnIdThatAnotherTopicsHas(broker);
+            assertTheUsersWordOnExpiredRecordsCountsOnce(broker);
             assertTheLaterSinkWinsWhateverItsClock(broker);
             assertTheOldSinksRetryDoesNotEndTheNewOne(broker);
             assertALostTailLeavesNoGap(broker);
@@ -579,7 +667,7 @@ class SinkTest {
         }
         settings.setProperty("transaction.timeout.ms", "1000");
         settings.setProperty("interceptor.classes", Stall.class.getName());
-        try (var topic = new KafkaTopic(settings, "stalled", "q", false, new KafkaTopic.Tenure())) {
+        try (var topic = new KafkaTopic(settings, "stalled", "q", 0, new KafkaTopic.Tenure())) {
             settings.remove("interceptor.classes");
             topic.resume();
             // A busy broker may notice the timeout only after the commit.
@@ -595,8 +683,8 @@ class SinkTest {
         usual.setProperty("bootstrap.servers", broker);
         var named = (Properties) usual.clone();
         named.setProperty("transactional.id", "team.sink");
-        try (var old = new KafkaTopic(usual, "renamed", "q", false, new KafkaTopic.Tenure());
-                var successor = new KafkaTopic(named, "renamed", "q", false, new KafkaTopic.Tenure());
+        try (var old = new KafkaTopic(usual, "renamed", "q", 0, new KafkaTopic.Tenure());
+                var successor = new KafkaTopic(named, "renamed", "q", 0, new KafkaTopic.Tenure());
                 var admin = Admin.create(usual)) {
             old.resume();
             old.write(window(1));
@@ -641,18 +729,18 @@ class SinkTest {
         var settings = new Properties();
         settings.setProperty("bootstrap.servers", broker);
         KafkaTopic.Tenure older = new KafkaTopic.Tenure(1000), newer = new KafkaTopic.Tenure(2000);
-        try (var old = new KafkaTopic(settings, "contested", "q", false, older)) {
+        try (var old = new KafkaTopic(settings, "contested", "q", 0, older)) {
             old.resume();
             old.write(window(1));
         }
         settings.setProperty("interceptor.classes", Fence.class.getName());
-        try (var successor = new KafkaTopic(settings, "contested", "q", false, newer)) {
+        try (var successor = new KafkaTopic(settings, "contested", "q", 0, newer)) {
             settings.remove("interceptor.classes");
             successor.resume();
             assertThatThrownBy(() -> successor.write(window(2))).isInstanceOf(IOException.class);
         }
-        try (var successor = new KafkaTopic(settings, "contested", "q", false, newer);
-                var old = new KafkaTopic(settings, "contested", "q", false, older)) {
+        try (var successor = new KafkaTopic(settings, "contested", "q", 0, newer);
+                var old = new KafkaTopic(settings, "contested", "q", 0, older)) {
             assertThat(successor.resume()).hasValue(1);
             successor.write(window(2));
             assertThatThrownBy(old::resume).hasMessageContaining("taken the topic over");
@@ -665,7 +753,7 @@ class SinkTest {
         var tenure = new KafkaTopic.Tenure();
         var settings = new Properties();
         settings.setProperty("bootstrap.servers", broker);
-        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", 0, tenure)) {
             topic.resume();
             topic.write(window(1));
             // A commit returns before its marker is in the log.
@@ -685,11 +773,11 @@ class SinkTest {
             java("kafka.Kafka", "broker.properties");
             assertThatThrownBy(() -> topic.write(window(5))).isInstanceOf(IOException.class);
         }
-        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", 0, tenure)) {
             assertThat(topic.resume()).hasValue(1);
             topic.write(window(2));
         }
-        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", 0, tenure)) {
             assertThat(topic.resume()).hasValue(2);
         }
         stopAll();
@@ -698,7 +786,7 @@ class SinkTest {
             log.truncate(log.size() - 1);
         }
         java("kafka.Kafka", "broker.properties");
-        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", 0, tenure)) {
             assertThat(topic.resume()).as("without the last commit's marker").hasValue(1);
             topic.write(window(2));
         }
@@ -714,14 +802,14 @@ class SinkTest {
         var tenure = new KafkaTopic.Tenure();
         var settings = new Properties();
         settings.setProperty("bootstrap.servers", "no-port");
-        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", false, tenure))
+        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", 0, tenure))
                 .isInstanceOf(MalformedException.class);
         settings.setProperty("bootstrap.servers", broker);
-        try (var topic = new KafkaTopic(settings, "third", "q", false, tenure)) {
+        try (var topic = new KafkaTopic(settings, "third", "q", 0, tenure)) {
             assertThat(topic.resume()).isEmpty();
         }
         settings.setProperty("bootstrap.servers", "no-port");
-        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", false, tenure))
+        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", 0, tenure))
                 .isInstanceOf(IOException.class);
     }
 
