@@ -77,6 +77,8 @@ class Node:
             pause = float(response.getheader("Retry-After", pause))
             status, reply = response.status, json.loads(response.read() or "{}")
             reply["headers"] = response.headers
+            if 400 <= status < 500 and not isinstance(reply.get("error"), str):
+                raise ValueError(f"{status}, but not from a Braid node; look at the proxy in between")
             self.idle.put(connection)
         except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()

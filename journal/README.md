@@ -18,6 +18,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [covering-read-time](covering-read-time.md) | Why the agent covers only time that it has read, and how one agent owns a group |
 | [own-times](own-times.md) | Why a backlog keeps its times, how it travels, and values that can't be read |
 | [fping-reports](fping-reports.md) | Why interval reports give no rows, and how the agent runs fping itself |
+| [spool-files](spool-files.md) | Checksums in a spool's names, and where a run with a wrong clock goes on |
 | [naming-sites](naming-sites.md) | How a sender and its spool know their site |
 | [swaps](swaps.md) | A write that holds only if its row is unchanged, in tables that have no leader |
 | [feeds](feeds.md) | What the agent makes of other tools' output |

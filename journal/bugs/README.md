@@ -769,6 +769,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [agent-stays-behind-on-narrow-link](agent-stays-behind-on-narrow-link.md) ([script](../../checks/regressions/senders/agent-stays-behind-on-narrow-link.md))
 - [blocked-routes-agent-ignores-sigterm](blocked-routes-agent-ignores-sigterm.md) ([script](../../checks/regressions/senders/blocked-routes-agent-ignores-sigterm.md))
 - [capital-value-column-stays-null](capital-value-column-stays-null.md) ([script](../../checks/regressions/connectors/capital-value-column-stays-null.md))
+- [changed-address-forgets-pushed-requests](changed-address-forgets-pushed-requests.md) ([script](../../checks/regressions/connectors/changed-address-forgets-pushed-requests.md))
 - [clock-step-locks-the-push-agent-out](clock-step-locks-the-push-agent-out.md) ([script](../../checks/regressions/connectors/clock-step-locks-the-push-agent-out.md))
 - [column-name-outside-ascii](column-name-outside-ascii.md)
 - [dead-replica-stops-expiry](dead-replica-stops-expiry.md) ([script](../../checks/regressions/tables/dead-replica-stops-expiry.md))
@@ -831,6 +832,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [probe-that-changes-node-is-late](probe-that-changes-node-is-late.md) ([script](../../checks/regressions/late-rows/probe-that-changes-node-is-late.md))
 - prometheus-feeds-measurements ([script](../../checks/regressions/connectors/prometheus-feeds-measurements.md))
 - [prometheus-repeats-count-again](prometheus-repeats-count-again.md) ([script](../../checks/regressions/connectors/prometheus-repeats-count-again.md))
+- [proxys-404-passes-for-a-nodes](proxys-404-passes-for-a-nodes.md) ([script](../../checks/regressions/senders/proxys-404-passes-for-a-nodes.md))
 - pushed-infinities-vanish ([script](../../checks/regressions/connectors/pushed-infinities-vanish.md))
 - [pushed-rows-are-rejected-after-204](pushed-rows-are-rejected-after-204.md) ([script](../../checks/regressions/connectors/pushed-rows-are-rejected-after-204.md))
 - pushed-rows-count-once ([script](../../checks/regressions/connectors/pushed-rows-count-once.md))
@@ -843,6 +845,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [region-filter-waits](region-filter-waits.md)
 - [repeated-request-hides-skipped-samples](repeated-request-hides-skipped-samples.md) ([script](../../checks/regressions/connectors/repeated-request-hides-skipped-samples.md))
 - [replay-forgets-routes-it-never-withdrew](replay-forgets-routes-it-never-withdrew.md)
+- [restart-with-earlier-clock-overwrites-spool](restart-with-earlier-clock-overwrites-spool.md) ([script](../../checks/regressions/senders/restart-with-earlier-clock-overwrites-spool.md))
 - [restarted-agent-repeats-a-whole-run](restarted-agent-repeats-a-whole-run.md)
 - [routes-agent-deaf-after-restart-in-outage](routes-agent-deaf-after-restart-in-outage.md) ([script](../../checks/regressions/senders/routes-agent-deaf-after-restart-in-outage.md))
 - [routes-agent-never-starts-beside-dead-node](routes-agent-never-starts-beside-dead-node.md) ([script](../../checks/regressions/senders/routes-agent-never-starts-beside-dead-node.md))
@@ -869,6 +872,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [time-digits-guessed](time-digits-guessed.md) ([script](../../checks/regressions/senders/time-digits-guessed.md))
 - [time-with-zone-name-guessed](time-with-zone-name-guessed.md) ([script](../../checks/regressions/senders/time-with-zone-name-guessed.md))
 - topic-made-again-skips-records ([script](../../checks/regressions/senders/topic-made-again-skips-records.md))
+- [torn-spool-invents-values](torn-spool-invents-values.md) ([script](../../checks/regressions/senders/torn-spool-invents-values.md))
 - [torn-total-doubles-a-run](torn-total-doubles-a-run.md)
 - [two-fpings-invent-lost-pings](two-fpings-invent-lost-pings.md) ([script](../../checks/regressions/connectors/two-fpings-invent-lost-pings.md))
 - [two-sites-agents-share-a-spool](two-sites-agents-share-a-spool.md)
@@ -885,8 +889,10 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [kafka-sink-exits-when-name-is-gone](kafka-sink-exits-when-name-is-gone.md)
 - [kafka-sink-hangs-after-a-lost-marker](kafka-sink-hangs-after-a-lost-marker.md) ([script](../../checks/regressions/connectors/kafka-sink-hangs-after-a-lost-marker.md))
 - [kafka-sink-moves-a-groups-offsets](kafka-sink-moves-a-groups-offsets.md) ([script](../../checks/regressions/outputs/kafka-sink-moves-a-groups-offsets.md))
+- [kafka-sink-repeats-an-expired-topic](kafka-sink-repeats-an-expired-topic.md) ([script](../../checks/regressions/connectors/kafka-sink-repeats-an-expired-topic.md))
 - [kafka-sink-takes-a-timeout-for-a-rival](kafka-sink-takes-a-timeout-for-a-rival.md) ([script](../../checks/regressions/connectors/kafka-sink-takes-a-timeout-for-a-rival.md))
 - [kafka-sinks-go-by-their-clocks](kafka-sinks-go-by-their-clocks.md)
+- [kafka-sinks-with-one-id-shut-each-other-out](kafka-sinks-with-one-id-shut-each-other-out.md) ([script](../../checks/regressions/connectors/kafka-sinks-with-one-id-shut-each-other-out.md))
 - [old-sinks-retry-ends-the-new-one](old-sinks-retry-ends-the-new-one.md)
 - [one-refusal-behind-proxy-ends-typed-sink](one-refusal-behind-proxy-ends-typed-sink.md) ([script](../../checks/regressions/connectors/one-refusal-behind-proxy-ends-typed-sink.md))
 - [postgres-sink-exits-on-passing-errors](postgres-sink-exits-on-passing-errors.md)
@@ -897,6 +903,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [restore-ends-sink-that-is-not-owner](restore-ends-sink-that-is-not-owner.md) ([script](../../checks/regressions/connectors/restore-ends-sink-that-is-not-owner.md))
 - [restore-of-typed-table-leaves-hole](restore-of-typed-table-leaves-hole.md) ([script](../../checks/regressions/connectors/restore-of-typed-table-leaves-hole.md))
 - sink-behind-proxy-stays-with-stale-node ([script](../../checks/regressions/outputs/sink-behind-proxy-stays-with-stale-node.md))
+- [sink-believes-one-nodes-410](sink-believes-one-nodes-410.md)
+- [sink-ends-when-a-server-rejects-tls](sink-ends-when-a-server-rejects-tls.md)
 - [sink-gap-after-pg-restore](sink-gap-after-pg-restore.md) ([script](../../checks/regressions/outputs/sink-gap-after-pg-restore.md))
 - [sink-hangs-while-a-node-is-down](sink-hangs-while-a-node-is-down.md)
 - [sink-ignores-pgpass-with-two-hosts](sink-ignores-pgpass-with-two-hosts.md) ([script](../../checks/regressions/connectors/sink-ignores-pgpass-with-two-hosts.md))
@@ -908,6 +916,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [sink-spoils-a-data-only-restore](sink-spoils-a-data-only-restore.md) ([script](../../checks/regressions/connectors/sink-spoils-a-data-only-restore.md))
 - [sink-spoils-restore-to-new-server](sink-spoils-restore-to-new-server.md) ([script](../../checks/regressions/connectors/sink-spoils-restore-to-new-server.md))
 - [sink-trusts-unfinished-key](sink-trusts-unfinished-key.md)
+- [two-tenants-sinks-mix-one-table](two-tenants-sinks-mix-one-table.md)
 - [two-typed-sinks-lose-rows](two-typed-sinks-lose-rows.md) ([script](../../checks/regressions/connectors/two-typed-sinks-lose-rows.md))
 - [typed-sink-abandons-dropped-query](typed-sink-abandons-dropped-query.md) ([script](../../checks/regressions/connectors/typed-sink-abandons-dropped-query.md))
 - [typed-sink-believes-cut-off-node](typed-sink-believes-cut-off-node.md) ([script](../../checks/regressions/connectors/typed-sink-believes-cut-off-node.md))

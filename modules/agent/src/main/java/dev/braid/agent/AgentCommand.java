@@ -238,10 +238,15 @@ public final class AgentCommand implements Tool {
         return new MessageFeed(formats.getLast(), layout, input.isAtlas(), progress, check, rules);
     }
 
-    /** Null while the nodes don't answer. The rows then wait in the spool until they do. */
+    /**
+     * Null while the nodes don't answer. The rows then wait in a spool of their own until they do. An input that needs what its last run
+     * noted can't begin another spool, so it waits.
+     */
     private @Nullable String shownSite(SpoolDirectories spools, Nodes reached)
             throws IOException, InterruptedException {
         if (spools.rememberedSite() instanceof String remembered) return remembered;
+        boolean keepsNotes = kafka != null || listening != null || input.isRouting();
+        if (keepsNotes && spools.mayHaveOne()) return SiteQuestion.await(reached, input.stream(), progress::delayed);
         var question = SiteQuestion.ask(reached, input.stream());
         if (question.isAmbiguous()) throw question.trouble();
         return question.site();

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,11 @@ record SpoolDirectories(Path root, String stream, String source, List<URI> nodes
         return shown.size() == 1 ? shown.getFirst() : null;
     }
 
+    /** Whether a spool may turn out to be this run's, once its site is known. */
+    boolean mayHaveOne() throws IOException {
+        return spools(prefix()).values().stream().anyMatch(SpoolSite::isPlaced);
+    }
+
     /** Under a lock, since two sites' agents that start together would both find one directory free. */
     Path claim(SpoolSite run) throws IOException {
         synchronized (SpoolDirectories.class) {
@@ -57,20 +64,27 @@ record SpoolDirectories(Path root, String stream, String source, List<URI> nodes
     }
 
     private Path choose(SpoolSite run) throws IOException {
-        var fitting = new ArrayList<Path>();
+        var placed = new ArrayList<Path>();
+        var adopted = new ArrayList<Path>();
         for (Map.Entry<Path, SpoolSite> spool : spools(prefix()).entrySet()) {
             SpoolSite kept = spool.getValue();
-            if (kept.isPlaced() && kept.site().equals(run.site()))
-                fitting.add(kept.has(nodes) ? 0 : fitting.size(), spool.getKey());
+            if (kept.isPlaced() && kept.site().equals(run.site())) placed.add(spool.getKey());
             else if (!kept.isPlaced() && (kept.has(nodes) || isOfEarlyRelease(spool.getKey()))) {
                 record(spool.getKey(), run);
-                fitting.add(spool.getKey());
+                adopted.add(spool.getKey());
             }
         }
-        if (!fitting.isEmpty()) return fitting.getFirst();
+        if (!placed.isEmpty())
+            return Collections.max(placed, Comparator.comparingLong(SpoolDirectories::lastUseMillis));
+        if (!adopted.isEmpty()) return adopted.getFirst();
         String name = prefix() + encode(nodes.getFirst().getAuthority()) + "@" + encode(run.site());
         while (Files.exists(root.resolve(name))) name += "_";
         return root.resolve(name);
+    }
+
+    /** A writer notes each batch in that file. */
+    private static long lastUseMillis(Path spool) {
+        return spool.resolve("lock").toFile().lastModified();
     }
 
     /** Those recorded only their first address. With no rows at stake, that will do to keep their routes and offsets. */

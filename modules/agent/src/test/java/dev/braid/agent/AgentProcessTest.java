@@ -318,7 +318,7 @@ class AgentProcessTest {
     private void serve(HttpExchange exchange) throws IOException {
         String declared = exchange.getRequestHeaders().getFirst("Braid-Columns");
         byte[] body = exchange.getRequestBody().readAllBytes();
-        if (isRevoked || isDown) reply(exchange, isDown ? 503 : 401, "{}");
+        if (isRevoked || isDown) reply(exchange, isDown ? 503 : 401, "{\"error\": \"no\"}");
         else if (exchange.getRequestMethod().equals("GET")) reply(exchange, 200, "{\"site\": \"ams\"}");
         else if (holdsLast && Batch.decode(body).last()) {
             lastIsHeld.countDown();
@@ -336,7 +336,7 @@ class AgentProcessTest {
                         rows.order().ownMillis(row) + " " + rows.order().place(row),
                         rows.texts(2).get(row));
             if (status == 200) saved.addAll(texts);
-            reply(exchange, status, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");
+            reply(exchange, status, "{\"saved\": " + rows.size() + ", \"open_from\": 0, \"error\": \"no\"}");
         } else if (tellsColumns)
             reply(
                     exchange,

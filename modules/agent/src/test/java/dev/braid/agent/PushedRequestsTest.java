@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +63,8 @@ class PushedRequestsTest {
     private final List<Batch> batches = new CopyOnWriteArrayList<>();
     private final List<AutoCloseable> opened = new ArrayList<>();
     private volatile boolean withholdsReceipts;
+    private final AtomicInteger unansweredQuestions = new AtomicInteger();
+    private String otherNodes = "";
     private HttpServer node;
     private Process agent;
 
@@ -132,6 +135,18 @@ class PushedRequestsTest {
         assertThat(skippedOf(request(second, first, point("b", now, 1), withinTheMillisecond, point("BB", now, 3))))
                 .isZero();
         assertThat(saved()).containsExactlyInAnyOrder("Aa 1", "BB 1", "Aa 2", "b 1", "b 1", "BB 3");
+    }
+
+    @Test
+    void aRequestIsStillKnownAfterAnAddressHasChangedInAnOutage() throws Exception {
+        start();
+        byte[] request = request(point("a", System.currentTimeMillis(), 1));
+        assertThat(skippedOf(request)).isZero();
+        otherNodes = ",http://127.0.0.1:" + FreePorts.one();
+        unansweredQuestions.set(2);
+        restart();
+        assertThat(skippedOf(request)).isZero();
+        assertThat(saved()).containsExactly("a 1");
     }
 
     @Test
@@ -268,7 +283,7 @@ class PushedRequestsTest {
                         "--stream=s",
                         "--columns=" + COLUMNS,
                         "--source=probe",
-                        "--to=http://127.0.0.1:" + node.getAddress().getPort(),
+                        "--to=http://127.0.0.1:" + node.getAddress().getPort() + otherNodes,
                         "--spool=" + directory,
                         "--token-file=" + Files.writeString(directory.resolve("token"), "t"))
                 .redirectError(directory.resolve("log").toFile())
@@ -279,8 +294,10 @@ class PushedRequestsTest {
         byte[] body = exchange.getRequestBody().readAllBytes();
         ObjectNode reply = new ObjectMapper().createObjectNode();
         int status = 200;
-        if (exchange.getRequestMethod().equals("GET")) reply.put("site", "ams");
-        else if (STREAM.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns")))
+        if (exchange.getRequestMethod().equals("GET")) {
+            if (unansweredQuestions.getAndDecrement() > 0) status = 503;
+            else reply.put("site", "ams");
+        } else if (STREAM.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns")))
             status = save(new BatchParser(STREAM).binary(body), reply);
         else {
             status = 400;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -82,6 +83,21 @@ class SpoolDirectoriesTest {
         assertThat(spool("p", "ams", 6, 5)).isEqualTo(first);
         assertThat(List.of(spool("p", "ams", 7), spool("p", "rtm", 6, 5), spool("p q", "ams", 6, 5)))
                 .doesNotContain(first);
+    }
+
+    /** Release 0.7 made a second one whenever it started in an outage with a changed address. */
+    @Test
+    void ofTwoForOneSiteTheLastUsedGoesOn() throws IOException {
+        List<Path> both = List.of(spool("p", "ams", 1, 2, 3), spool("p", "", 1, 2, 4));
+        for (Path last : List.of(both.getLast(), both.getFirst())) {
+            for (Path each : both) {
+                new SpoolSite("ams", addresses(1, 2, each.equals(last) ? 4 : 3), false).write(each);
+                Files.setLastModifiedTime(
+                        Files.write(each.resolve("lock"), new byte[0]),
+                        FileTime.fromMillis(each.equals(last) ? 2000 : 1000));
+            }
+            assertThat(spool("p", "ams", 1, 2, 3)).isEqualTo(last);
+        }
     }
 
     @Test

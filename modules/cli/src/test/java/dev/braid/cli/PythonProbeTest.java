@@ -269,6 +269,23 @@ class PythonProbeTest {
         assertThat(Integer.parseInt(probe.inputReader().readLine())).isBetween(20, 26);
     }
 
+    @Test
+    void aProxysBareRefusalCostsNoRow() throws Exception {
+        var refusals = new AtomicInteger(3);
+        start(node(exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            if (body.contains("18250") && refusals.getAndDecrement() > 0) {
+                exchange.sendResponseHeaders(400, -1);
+                exchange.close();
+                return;
+            }
+            requests.add(body);
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        }));
+        sendOneRow();
+        assertThat(requests).anyMatch(body -> body.contains("18250"));
+    }
+
     private void start(String... nodes) throws IOException {
         var command = new ArrayList<>(List.of(
                 "python3", Installation.ROOT.resolve("examples/probe.py").toString(), "p", "s"));
@@ -301,7 +318,7 @@ class PythonProbeTest {
 
     private static void refuse(HttpExchange exchange, int status) throws IOException {
         exchange.sendResponseHeaders(status, 0);
-        exchange.getResponseBody().write("{}".getBytes(StandardCharsets.UTF_8));
+        exchange.getResponseBody().write("{\"error\": \"no\"}".getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }
 

@@ -143,8 +143,9 @@ final class IngestEndpoint {
         connection.setRequestProperty("Content-Type", "application/json");
         connection.setDoOutput(true);
         connection.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
-        if (connection.getResponseCode() != HttpURLConnection.HTTP_NO_CONTENT)
-            Replies.bodyOf(connection).close();
+        int status = connection.getResponseCode();
+        String reason = Replies.errorOf(connection).path("error").asText("look at the proxy in between");
+        if (Replies.isFinal(status)) throw new RefusedException(status, reason, 0);
     }
 
     /** Null after a final refusal, which a request then gets again with the headers that say more. */

@@ -43,16 +43,16 @@ public record Leftovers(Path spool, SpoolSite site) {
 
     private static void send(Path file, BatchSender sender, StreamWriter.Listener listener)
             throws IOException, InterruptedException {
-        List<Batch> parts = Spool.read(file);
-        if (Spool.isCarried(file)) {
+        List<Batch> parts = SpoolFile.read(file);
+        if (SpoolFile.isCarried(file)) {
             List<Receipt> receipts = LateRows.send(parts, sender, listener::delayed);
             for (int part = 0; part < parts.size(); part++) listener.saved(parts.get(part), receipts.get(part));
             return;
         }
-        if (Spool.goesApart(file))
+        if (SpoolFile.goesApart(file))
             for (Batch part : parts.subList(0, parts.size() - 1))
                 listener.saved(part, sender.relay(part, listener::delayed));
-        Batch batch = parts.size() == 1 || Spool.goesApart(file) ? parts.getLast() : Batch.relaying(parts);
+        Batch batch = parts.size() == 1 || SpoolFile.goesApart(file) ? parts.getLast() : Batch.relaying(parts);
         try {
             listener.saved(batch, sender.send(batch, listener::delayed));
         } catch (RefusedException refusal) {

@@ -8,12 +8,14 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,14 @@ public record SiteQuestion(@Nullable String site, IOException trouble, boolean i
                 null,
                 failures.isEmpty() ? new IOException("no node gave an answer in time") : failures.getFirst(),
                 false);
+    }
+
+    /** Asks until the nodes show their site, or refuse for good. */
+    public static String await(Nodes nodes, String stream, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
+        var name = new SiteName(nodes, stream, null);
+        name.await(trouble);
+        return Objects.requireNonNull(name.known());
     }
 
     /** False also if only some of a lending site's nodes have answered. */

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
-import java.io.BufferedInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -17,15 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,21 +33,9 @@ class Spool implements AutoCloseable {
     private static final String DRAFT = "draft";
     private static final String PACKED = "packed";
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final String SINGLE = ".batch";
-
-    /** Relayed batches and then the writer's own, each after its length. They go in one request. */
-    private static final String JOINED = ".relay";
-
-    /** The same from an earlier release, which sent a request for each. Some may be saved already, so they go on so. */
-    private static final String APART = ".batches";
-
-    /** A carrier's batch, in the same form. */
-    private static final String CARRIED = ".late";
 
     /** Release 0.6 committed a batch of Kafka's records by naming it in this file, and gave it its name only then. */
     private static final String BOOKMARK = "bookmark";
-
-    private static final Pattern SPAN = Pattern.compile("([0-9]{16})-([0-9]{16})\\.");
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
@@ -69,6 +54,8 @@ class Spool implements AutoCloseable {
     private final RandomAccessFile lock;
 
     final Backlog backlog = new Backlog();
+
+    private final String run = UUID.randomUUID().toString().substring(0, 8);
 
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
@@ -127,58 +114,37 @@ class Spool implements AutoCloseable {
 
     private void enqueueLeftovers() throws IOException {
         for (Path file : unsentIn(directory)) {
-            if (isUnwritten(file)) {
+            if (SpoolFile.isUnwritten(file)) {
                 Files.delete(file);
                 continue;
             }
-            long until = untilOf(file);
+            long until = SpoolFile.untilOf(file);
             enqueue(file, until);
             // The lock is seldom synced, so after a power loss it may be older than the files.
-            if (!isCarried(file) && until > coveredUntil()) noteCovered(until, false);
+            if (!SpoolFile.isCarried(file) && until > coveredUntil()) noteCovered(until, false);
         }
     }
 
     static List<Path> unsentIn(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(Spool::isUnsent).sorted().toList();
+            return files.filter(SpoolFile::isUnsent).sorted().toList();
         }
     }
 
     static boolean hasRows(Path directory) throws IOException {
         for (Path file : unsentIn(directory))
             try {
-                if (read(file).stream().anyMatch(batch -> batch.rowCount() > 0)) return true;
+                if (SpoolFile.read(file).stream().anyMatch(batch -> batch.rowCount() > 0)) return true;
             } catch (NoSuchFileException | MalformedException _) {
                 // Its owner has sent it, or nobody can.
             }
         return false;
     }
 
-    static long untilOf(Path file) {
-        Matcher span = SPAN.matcher(file.getFileName().toString());
-        return span.lookingAt() ? Long.parseLong(span.group(2)) : 0;
-    }
-
     /** Where the writer's oldest unsent batch begins, or the greatest time. */
     long unsentFrom() throws IOException {
-        for (Path file : unsentIn(directory)) {
-            Matcher span = SPAN.matcher(file.getFileName().toString());
-            if (!isCarried(file) && span.lookingAt()) return Long.parseLong(span.group(1));
-        }
+        for (Path file : unsentIn(directory)) if (!SpoolFile.isCarried(file)) return SpoolFile.fromOf(file);
         return Long.MAX_VALUE;
-    }
-
-    static boolean isUnsent(Path file) {
-        return Stream.of(SINGLE, JOINED, APART, CARRIED).anyMatch(file.toString()::endsWith);
-    }
-
-    /** A power loss before a file's sync can leave its name, with no bytes or with zeros. */
-    private static boolean isUnwritten(Path file) throws IOException {
-        try (var bytes = new BufferedInputStream(Files.newInputStream(file))) {
-            int next = 0;
-            while (next == 0) next = bytes.read();
-            return next < 0;
-        }
     }
 
     static String columnsIn(Path directory) throws IOException {
@@ -206,28 +172,23 @@ class Spool implements AutoCloseable {
     /** Keeps the batches of one cut in one file. The writer's own is the last. */
     void add(List<Batch> batches) throws IOException {
         Batch own = batches.getLast();
-        Path draft = Files.write(directory.resolve(DRAFT), bytesOf(batches));
+        var file = SpoolFile.of(batches, run);
+        Path draft = Files.write(directory.resolve(DRAFT), file.bytes);
         // Before the file can be sent, so that no later run covers the same time.
         noteCovered(own.until(), own.last());
-        Path file = Files.move(draft, fileOf(batches), StandardCopyOption.ATOMIC_MOVE);
-        unsynced.add(file);
-        enqueue(file, own.until());
+        publish(draft, file.name, own.until());
     }
 
     /** The same for a batch of {@link LateRows}, which the writer took after that time. */
     void addCarried(List<Batch> parts, long after) throws IOException {
-        Batch own = parts.getLast();
-        Path draft = Files.write(directory.resolve(DRAFT), bytesOf(parts));
-        String name = "%016d-%<016d.%016d.%s%s".formatted(after, own.from(), own.source(), CARRIED);
-        Path file = Files.move(draft, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        unsynced.add(file);
-        enqueue(file, after);
+        var file = SpoolFile.carried(parts, after);
+        publish(Files.write(directory.resolve(DRAFT), file.bytes), file.name, after);
     }
 
-    private Path fileOf(List<Batch> batches) {
-        Batch own = batches.getLast();
-        return directory.resolve(
-                "%016d-%016d%s".formatted(own.from(), own.until(), batches.size() == 1 ? SINGLE : JOINED));
+    private void publish(Path draft, String name, long until) throws IOException {
+        Path file = Files.move(draft, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        unsynced.add(file);
+        enqueue(file, until);
     }
 
     synchronized void noteMarks(String header) throws IOException {
@@ -261,30 +222,6 @@ class Spool implements AutoCloseable {
         Files.deleteIfExists(directory.resolve(PACKED));
     }
 
-    private static byte[] bytesOf(List<Batch> batches) {
-        if (batches.size() == 1) return batches.getFirst().bytes();
-        var joined = ByteBuffer.allocate(batches.stream()
-                .mapToInt(batch -> Integer.BYTES + batch.bytes().length)
-                .sum());
-        for (Batch batch : batches) joined.putInt(batch.bytes().length).put(batch.bytes());
-        return joined.array();
-    }
-
-    /** What {@link #add} was given. It throws {@link MalformedException} for a damaged file. */
-    static List<Batch> read(Path file) throws IOException {
-        var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-        if (file.toString().endsWith(SINGLE)) return List.of(Batch.decode(bytes.array()));
-        var batches = new ArrayList<Batch>();
-        do {
-            int length = bytes.remaining() < Integer.BYTES ? -1 : bytes.getInt();
-            if (length < 0 || length > bytes.remaining()) throw new MalformedException("the file is cut short");
-            byte[] batch = new byte[length];
-            bytes.get(batch);
-            batches.add(Batch.decode(batch));
-        } while (bytes.hasRemaining());
-        return batches;
-    }
-
     /** Whether a run stopped without telling the site, which may then still be waiting for it. */
     synchronized boolean wasInterrupted() throws IOException {
         lock.seek(Long.BYTES);
@@ -295,14 +232,6 @@ class Spool implements AutoCloseable {
     synchronized long coveredUntil() throws IOException {
         lock.seek(0);
         return lock.length() < Long.BYTES ? 0 : lock.readLong();
-    }
-
-    static boolean isCarried(Path file) {
-        return file.toString().endsWith(CARRIED);
-    }
-
-    static boolean goesApart(Path file) {
-        return file.toString().endsWith(APART);
     }
 
     /** Syncs what is still waiting. Batches that are saved at once never pay for it. */
@@ -362,7 +291,7 @@ class Spool implements AutoCloseable {
 
     private void enqueue(Path file, long until) throws IOException {
         bytes.addAndGet(BLOCK_BYTES + Files.size(file));
-        if (isCarried(file)) backlog.addCarried(file, until);
+        if (SpoolFile.isCarried(file)) backlog.addCarried(file, until);
         else backlog.add(file, until);
     }
 

@@ -86,11 +86,11 @@ final class SpoolSender implements AutoCloseable {
     private void deliver(Backlog.Turn turn) throws IOException, InterruptedException {
         Path file = turn.cut().file;
         try {
-            List<Batch> batches = Spool.read(file);
+            List<Batch> batches = SpoolFile.read(file);
             boolean last = batches.getLast().last();
-            if (Spool.isCarried(file)) sendCarried(batches);
+            if (SpoolFile.isCarried(file)) sendCarried(batches);
             else if (!spool.backlog.mayLeave(turn, last)
-                    || !(Spool.goesApart(file) ? sendApart(batches, turn) : send(batches, turn))) {
+                    || !(SpoolFile.goesApart(file) ? sendApart(batches, turn) : send(batches, turn))) {
                 spool.backlog.putBack(turn, last);
                 return;
             }

@@ -37,7 +37,7 @@ public final class StreamWriter implements AutoCloseable {
     /** Further late rows wait in their input. */
     private static final int MOST_CARRIED_FILES = 500;
 
-    /** A site accepts no batch that ends further ahead of its clock, so none of those can be overlapped. */
+    /** A site accepts no batch that ends further ahead of its clock. */
     private static final long MOST_AHEAD_MILLIS = 10_000;
     /** Far beyond the default outage grace. A clock that is set after booting in 1970 must not fill the disk. */
     private static final long LONGEST_COVERED_GAP_MILLIS = 3_600_000;
@@ -98,11 +98,9 @@ public final class StreamWriter implements AutoCloseable {
             claimSpool();
             spoolSender.allowOverlapsUntil(spool.coveredUntil() + 1);
             if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
-            long covered = spool.coveredUntil();
-            if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
+            open.startAt(endOfLastRun(listener));
             times.follow(open.from());
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
-            if (wasKilled) findEndOfLastRun(listener);
             long start;
             // The end of the last run must not leave alone, or the site would not wait for this one.
             synchronized (this) {
@@ -136,24 +134,28 @@ public final class StreamWriter implements AutoCloseable {
     }
 
     /**
-     * After a power loss, the site may have later batches than the spool remembers. It says so when it refuses a batch of time that is
-     * saved already. The backlog itself must not leave before the new run has begun.
+     * Where this run goes on, so that no time is covered twice. It is zero if the site says that the last run's clock was ahead. Only the
+     * site can tell that from a clock that is behind now, and after a power loss it may have later batches than the spool remembers.
+     * It says both when it refuses a batch of time that is covered already. The backlog itself must not leave before the new run has begun.
      */
-    private void findEndOfLastRun(Listener listener) throws IOException {
-        long saved = Math.min(open.from(), spool.unsentFrom());
+    private long endOfLastRun(Listener listener) throws IOException {
+        long covered = spool.coveredUntil();
+        if (covered == 0 || (!spool.wasInterrupted() && covered - clock.millis() <= MOST_AHEAD_MILLIS)) return covered;
+        long saved = Math.min(covered, spool.unsentFrom());
         Batch question = Batch.of(open.source, saved - 2, saved, false, new Rows(sender.schema));
         Future<Receipt> answer = cutter.submit(() -> sender.send(question, listener::delayed));
         try {
             answer.get(ASKING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
-            long covered = e.getCause() instanceof RefusedException refusal ? refusal.coveredUntil : 0;
-            if (covered > open.from() && covered <= clock.millis()) open.startAt(covered);
+            if (e.getCause() instanceof RefusedException refusal)
+                return refusal.saysAhead() ? 0 : Math.max(covered, refusal.coveredUntil);
         } catch (TimeoutException _) {
             answer.cancel(true);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
+        return covered;
     }
 
     /** A backlog that has filled the disk must leave before a new run can begin. */

@@ -51,6 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ClientTest {
     private static final Schema SCHEMA = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT");
+    private static final String REFUSAL = "{\"error\": \"no\"}";
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final SortedMap<Long, Batch> saved = new ConcurrentSkipListMap<>();
@@ -452,7 +453,7 @@ class ClientTest {
     @Test
     void theNextRunSendsWhatAWrongAddressHeldUp() throws Exception {
         spoolEmptyBatches(1);
-        var first = writer(node(exchange -> reply(exchange, 421, "{}")));
+        var first = writer(node(exchange -> reply(exchange, 421, REFUSAL)));
         assertThatThrownBy(first::close).hasMessageContaining("421");
         writer(node(this::save)).close();
         assertThat(saved).containsKey(0L);
@@ -464,7 +465,7 @@ class ClientTest {
     void aRefusalByOneNodeIsNotTheSites(int status) throws Exception {
         var refusals = new CountDownLatch(1);
         String refuser = node(exchange -> {
-            reply(exchange, status, "{}");
+            reply(exchange, status, REFUSAL);
             refusals.countDown();
         });
         String slow = node(exchange -> {
@@ -480,7 +481,7 @@ class ClientTest {
 
     @Test
     void aRefusalThatEndsATryBlockComesOutAsItself() throws Exception {
-        String node = node(exchange -> reply(exchange, 401, "{}"));
+        String node = node(exchange -> reply(exchange, 401, REFUSAL));
         assertThatThrownBy(() -> {
                     try (var writer = writer(node)) {
                         writer.add("192.0.2.7", 1);
@@ -494,7 +495,7 @@ class ClientTest {
     void aProxysPathPrefixIsKept(String prefix) throws Exception {
         String proxy = node(exchange -> {
             if (exchange.getRequestURI().getPath().equals("/braid/v1/streams/m/batches")) save(exchange);
-            else reply(exchange, 404, "{}");
+            else reply(exchange, 404, REFUSAL);
         });
         try (var writer = writer(proxy + prefix)) {
             writer.add("192.0.2.7", 1);
@@ -504,7 +505,7 @@ class ClientTest {
 
     @Test
     void aRefusalByEveryNodeIsFinal() throws Exception {
-        HttpHandler expired = exchange -> reply(exchange, 401, "{}");
+        HttpHandler expired = exchange -> reply(exchange, 401, REFUSAL);
         var sender = new BatchSender(Nodes.of("t", node(expired), node(expired), node(expired)), "ams", "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), _ -> {}))
                 .isInstanceOf(RefusedException.class);
@@ -576,7 +577,7 @@ class ClientTest {
         var writer = writer(node(exchange -> {
             Batch batch = Batch.decode(exchange.getRequestBody().readAllBytes());
             if (batch.from() >= 10) saved.put(batch.from(), batch);
-            reply(exchange, batch.from() < 10 ? 422 : 200, "{\"saved\": 0}");
+            reply(exchange, batch.from() < 10 ? 422 : 200, batch.from() < 10 ? REFUSAL : "{\"saved\": 0}");
         }));
         assertThatThrownBy(writer::close).hasMessageContaining("422");
         assertThat(saved).containsKeys(10L, 11L);
@@ -618,7 +619,7 @@ class ClientTest {
 
     @Test
     void twoNodesCondemnABatchWhileTheThirdIsDown() throws Exception {
-        HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
+        HttpHandler overlap = exchange -> reply(exchange, 409, REFUSAL);
         var sender = new BatchSender(Nodes.of("t", node(overlap), node(_ -> {}), node(overlap)), "ams", "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(empty(0), _ -> {})).hasMessageContaining("409");
     }
@@ -628,7 +629,7 @@ class ClientTest {
     void theTriosVerdictIsFinalWhileTheOnlyOtherAddressIsDown(int status) throws Exception {
         HttpHandler upgraded = exchange -> {
             exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
-            reply(exchange, status, "{}");
+            reply(exchange, status, REFUSAL);
         };
         var sender = new BatchSender(Nodes.of("t", node(upgraded), node(HttpExchange::close)), "ams", "m", SCHEMA);
         var tries = new AtomicLong();
@@ -649,8 +650,8 @@ class ClientTest {
 
     @Test
     void nodesOutsideTheTrioHaveNoSayOnABatch() throws Exception {
-        HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
-        HttpHandler outsider = exchange -> reply(exchange, 421, "{}");
+        HttpHandler overlap = exchange -> reply(exchange, 409, REFUSAL);
+        HttpHandler outsider = exchange -> reply(exchange, 421, REFUSAL);
         var nodes = Nodes.of("t", node(overlap), node(overlap), node(outsider), node(outsider));
         assertThatThrownBy(() -> new BatchSender(nodes, "ams", "m", SCHEMA).send(empty(0), _ -> {}))
                 .hasMessageContaining("409");
@@ -679,7 +680,7 @@ class ClientTest {
     void spooledBatchesSurviveAnAddedColumn() throws Exception {
         spoolEmptyBatches(1);
         try (var grown = new Spool(spool, Schema.parse(SCHEMA.describe() + ", peer VARCHAR"))) {
-            assertThat(Spool.read(grown.backlog.take().cut().file))
+            assertThat(SpoolFile.read(grown.backlog.take().cut().file))
                     .singleElement()
                     .matches(batch -> batch.from() == 0);
         }
@@ -751,7 +752,7 @@ class ClientTest {
     void oneNodesRefusalBehindAProxyEndsNeitherAWriterNorAReader(int status) throws Exception {
         var requests = new AtomicLong();
         Nodes proxy = Nodes.of("t", node(exchange -> {
-            if (requests.getAndIncrement() % 3 != 2) reply(exchange, status, "{}");
+            if (requests.getAndIncrement() % 3 != 2) reply(exchange, status, REFUSAL);
             else if (exchange.getRequestMethod().equals("POST")) save(exchange);
             else windows(100, 1).handle(exchange);
         }));
@@ -884,10 +885,11 @@ class ClientTest {
     @Test
     void aSpoolThatHasFilledItsDiskIsSent() throws Exception {
         spoolEmptyBatches(12);
+        Path oldest = Spool.unsentIn(spool).getFirst();
         var full = new Spool(spool, SCHEMA) {
             @Override
             boolean hasRoom() {
-                return Files.notExists(spool.resolve("%016d-%016d.batch".formatted(0, 1)));
+                return Files.notExists(oldest);
             }
 
             @Override
