@@ -21,6 +21,7 @@ My first form named each run, and had the peer say which it had met last. That f
 `RestartModel` has two machines, two promises and four starts, with any rollback, and needs each of seven rules. It leaves out fences, and machines that go back with their memory. For those, a peer that knows a later [serial](serials.md) than the log's refuses.
 
 Such a member also counts as whole as soon as it is ready, as it would after a pause. So a mate's death during its merge of the history no longer stops exports and tables.
+And a copy of its log that reaches the note is no backup, so two members that were killed can move to new volumes at once.
 
 ## What it costs
 

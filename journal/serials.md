@@ -67,6 +67,12 @@ Its first run found a loss that the code doesn't have: my model's witness droppe
 | Bytes | By count: a record of about 16 bytes with each sync, 34 more in each message between members, and 45 more characters in a mark. |
 | Formats | A new record and footer in the log, which 0.7 can't read. Marks of 0.7 are still heard. An upgrade that changes the protocol empties the file `witnessed`, until each member's next receipt. |
 
+## The campaign of snapshots
+
+`checks/campaigns/snapshots.py` no longer waits for the agent's receipts, and passed its one run of ten episodes. That run has a quiet episode after each loss, so we also ran seven losses in a row. Two of them went on in silence, as before.
+After `accept-loss` the agent meets a 422 for its backlog, sends nothing more, and exits. It had no receipt from the lost time, the other probe echoes nothing, and all three nodes of the cluster went back. So there was no witness, and no rule of the trio's could help.
+An agent that skipped such batches would have been one.
+
 ## What is left
 
 - A member's skip ends when it has merged the live windows. A second disk that goes back before `ingest-history-incomplete` has cleared is judged only by stubs and seals.

@@ -6,3 +6,4 @@
 | `FencingTest.aFencerThatDiesIsReplacedOrOverridden`, `liftingAFenceAloneCanLose…` | The fenced member's machine now boots before it returns. | Within one boot it no longer needs the second order, which both tests give and check. Their assertions are unchanged. |
 | `CoincidingFaultsTest.aMemberThatDiesWhileARestartedOne…` | It is no longer expected to fail. A copy with a reboot is. | It is fixed within one boot. |
 | `checks/campaigns/snapshots.py` | It no longer waits for the agent's receipts before an episode. | That wait had eased it. It is now as it was before. |
+| `RestoredFilesTest.andTwoThatWereKilled` | It is no longer expected to fail. A copy with a power loss is. | It is fixed within one boot. |

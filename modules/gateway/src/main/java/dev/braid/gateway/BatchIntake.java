@@ -114,9 +114,11 @@ final class BatchIntake {
                 .noteRefused(exchange.skipBody());
     }
 
-    private static HttpError tooManyBatches() {
-        return new HttpError(
-                429, "this node has more batches than it can parse; send it again, here or to another node");
+    private HttpError tooManyBatches() {
+        String reason = inlet.condition().isStartingTogether()
+                ? "this node has just started, and its trio takes no batches yet"
+                : "this node has more batches than it can parse";
+        return new HttpError(429, reason + "; send it again, here or to another node");
     }
 
     /** Only an old body is looked at twice. */

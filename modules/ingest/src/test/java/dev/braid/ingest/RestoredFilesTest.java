@@ -113,10 +113,17 @@ class RestoredFilesTest {
     }
 
     @Test
+    void andTwoThatWereKilled() {
+        for (int node = 0; node < 2; node++) move(node);
+        assertAllIsWell();
+    }
+
+    @Test
     @ExpectedToFail(
             because = "The copies have the bytes of backups whose originals went on",
             with = "ingest-history-lost")
-    void andTwoThatWereKilled() {
+    void andTwoWhoseMachinesLostPower() {
+        for (int node = 0; node < 2; node++) site.machine(node).losePower();
         for (int node = 0; node < 2; node++) move(node);
         assertAllIsWell();
     }

@@ -585,7 +585,7 @@ public final class Recovery {
 
     /** Whether this member's disk is an old one or a copy, or is unused and not one that the trio began with. */
     private boolean isBlank() {
-        if (refill.provenance.mayBeOld(awaitsBoth())) return true;
+        if (!isSuccessor() && refill.provenance.mayBeOld(awaitsBoth())) return true;
         return (!isReady() && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
