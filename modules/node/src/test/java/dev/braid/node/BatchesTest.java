@@ -155,6 +155,14 @@ class BatchesTest {
     }
 
     @Test
+    void aBatchThatHasWaitedInVainForTheTrioToStartIsToldSo() throws IOException {
+        node.member.isStartingTogether = true;
+        assertThat(post(batch(1)))
+                .returns(429, Wire.Reply::status)
+                .matches(it -> it.body().contains("its trio takes no batches yet"));
+    }
+
+    @Test
     void aBatchMayNameAnotherSiteThatThisNodeServes() throws IOException {
         assertThat(post(batch(1).replace("{\"source", "{\"site\":\"rtm\",\"source"))
                         .status())

@@ -69,6 +69,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     volatile boolean current = true;
     volatile boolean reachesMembers = true;
     volatile boolean turnedAway;
+    volatile boolean isStartingTogether;
     final List<String> refusedSources = new CopyOnWriteArrayList<>();
     final List<String> brokenOffSources = new CopyOnWriteArrayList<>();
     volatile int failoverMillis, spanMillis;
@@ -165,6 +166,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     @Override
     public void readBy(Readers given) {
         readers = given;
+    }
+
+    @Override
+    public boolean isStartingTogether() {
+        return isStartingTogether;
     }
 
     @Override
