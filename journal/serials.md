@@ -58,6 +58,12 @@ A site's trio still refuses, since consoles have had its lost windows.
 `SerialModel` has three members, two batches and three crashes, with any rollback. It finds both losses under 0.7's rules, and needs each of nine. I wrote it after the code.
 Its first run found a loss that the code doesn't have: my model's witness dropped a mark before it had been judged. That is now one of the rules.
 
+## False alarms
+
+`DrawnSnapshotsTest` crashes members together, takes one disk at a time back to any earlier moment, and shows the trio every mark. One of its first 10,200 seeds stopped a sound trio.
+A snapshot had a write whose sync never ended, and that a power loss then dropped. The member later started on that snapshot, and told its peers the serial that it found, which lay in a skip of its own. The model has no unsynced writes, and missed it.
+A member now tells only serials that its own process has counted and synced. `SnapshotsTest.aSnapshotWithAWriteThatNobodyHeardOf…` failed before.
+
 ## What it costs
 
 | | Cost |

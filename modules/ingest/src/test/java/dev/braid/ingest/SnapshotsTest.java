@@ -172,6 +172,33 @@ class SnapshotsTest {
         assertLost(false);
     }
 
+    /** To all others, the write that member 1 loses was never made, as when the power fails during its sync. */
+    @Test
+    void aSnapshotWithAWriteThatNobodyHeardOfShowsNoSecondOldDisk() {
+        List<Map<String, byte[]>> early = snapshots();
+        Mark mark = save(site, "one-off");
+        site.run(50).isolate(1);
+        List<Map<String, byte[]>> synced = snapshots();
+        long now = site.world.millis();
+        site.send(1, TestSite.STREAM, TestSite.batch("b", now - 50, now, true, 1), _ -> {});
+        Map<String, byte[]> withTheWrite = site.run(50).machine(1).disk().copy();
+        for (int node = 0; node < 2; node++) site.machine(node).losePower();
+        site.machine(0).disk().restore(early.get(0));
+        site.machine(1).disk().restore(synced.get(1));
+        site.heal();
+        for (int node = 0; node < 2; node++) site.machine(node).start();
+        assertLost(false);
+
+        site.machine(1).losePower();
+        site.machine(1).disk().restore(withTheWrite);
+        site.isolate(1);
+        site.machine(1).start();
+        site.run(100);
+        show(1, mark);
+        site.heal();
+        assertLost(false);
+    }
+
     private static TestSite atTheSnapshot() {
         var site = new TestSite(1, 4).unsharded().start();
         site.follows = false;

@@ -42,7 +42,10 @@ public final class OldDisks {
 
     private final Skip skip;
     private JointStarts starts;
+
+    /** The one that the start found is told to nobody, since its sync may never have ended. */
     private long ownSerial;
+
     private boolean isHeir, hasMerged, hasHeardWitnesses;
 
     /** @param changed writes {@link #starts} to the log */
@@ -60,6 +63,7 @@ public final class OldDisks {
         this.ledger = ledger;
         this.changed = changed;
         starts = noted;
+        ownSerial = log.serial();
         skip = new Skip(this.self, log.serial(), Math.max(log.serial(), wallMillis * SERIALS_PER_MILLI));
     }
 

@@ -312,7 +312,7 @@ final class Segment {
                 }
                 case SERIAL -> {
                     long noted = in.varint();
-                    found.add(new Found(position, () -> serial = noted));
+                    found.add(new Found(position, () -> serial = Math.max(serial, noted)));
                 }
                 case PIECE -> {}
                 case INDEX, FOOTER, BORROWERS_FOOTER, MARKED_FOOTER, NUMBERED_FOOTER -> syncedEnd[0] = position;
