@@ -16,6 +16,9 @@ So a window that waited gets the rows that it would have had, and one that didn'
 **Parcels.** `ParcelWriter` has no timer. Its input says how far it has read, and each parcel covers that much, with rows or without. For Kafka, the agent notes the clock, asks for each partition's end, and has read up to that time once it has reached them all.
 A backlog comes a partition at a time, so `ArrivalOrder` merges the partitions by their records' timestamps, and pauses those that are ahead.
 
+**Pushed requests.** The backlog is at the sender, which sends nothing new until it has an answer. So an empty inbox proves nothing after a stall. While the site still waits, `CatchUp` covers time only as far as the slowest sender's samples have come, and waits for each sender that it has answered.
+It ends when they fall silent, or when the samples stop gaining on the clock. That is a guess, which costs time when it is wrong: up to 6 s for a sender that doesn't return.
+
 **Pipes.** The timer stays, since rows go to a spool and never wait for the site. `WatchedPipe` knows when the pipe was last empty, and `ReadTime` stops the timer once that is over a second ago. The rows then keep their own times, and take the covered point with them.
 
 ## One owner
@@ -47,6 +50,8 @@ They were compared on paper, and only the chosen ones were built.
 - A failed commit was followed by an empty batch over its span. From a replaced agent, that is one more rival. The span is now just used again.
 - An agent that loses its whole network sees the brokers fail first. If it then kept offering its last batch, that would arrive at the heal and free the held windows. So the site must answer, and the brokers fail after that.
 - Just after a freeze, a pipe's reader seems to be waiting though the pipe is full. A wait counts only once it has been seen twice.
+- The first `CatchUp` counted the requests that it was owed. The campaign showed one shard's requests passing for another's, which was still backing off, and whose 15 rows were then late. Those that were turned away are now awaited by their digests.
+- It also looked for a stall only before it waited for a request. A freeze within that wait gave four empty windows.
 - A recording that is piped in never leaves the pipe empty. A reader that finds only late rows, from its start or for 2 s, covers the present as before.
 - Kafka answers a connection's requests in order, so a question to the consumer waits behind a fetch of a quiet partition. The ends come from the admin client, and a fetch waits 50 ms at most.
 

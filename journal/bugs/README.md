@@ -834,6 +834,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [prometheus-repeats-count-again](prometheus-repeats-count-again.md) ([script](../../checks/regressions/connectors/prometheus-repeats-count-again.md))
 - [proxys-404-passes-for-a-nodes](proxys-404-passes-for-a-nodes.md) ([script](../../checks/regressions/senders/proxys-404-passes-for-a-nodes.md))
 - pushed-infinities-vanish ([script](../../checks/regressions/connectors/pushed-infinities-vanish.md))
+- [pushed-outage-gives-empty-windows](pushed-outage-gives-empty-windows.md)
 - [pushed-rows-are-rejected-after-204](pushed-rows-are-rejected-after-204.md) ([script](../../checks/regressions/connectors/pushed-rows-are-rejected-after-204.md))
 - pushed-rows-count-once ([script](../../checks/regressions/connectors/pushed-rows-count-once.md))
 - pushed-samples-lose-their-order ([script](../../checks/regressions/connectors/pushed-samples-lose-their-order.md))

@@ -3,6 +3,7 @@ package dev.braid.agent.push;
 import dev.braid.agent.formats.ParcelInput;
 import dev.braid.client.Parcel;
 import dev.braid.client.ParcelWriter;
+import dev.braid.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox implements ParcelInput {
     private static final int ENOUGH_ROWS = 20_000;
     private static final long TICK_MILLIS = 250;
+
+    /** While senders catch up, the rows of one may lead another's by this much, so that a parcel finishes more than one request. */
+    private static final long MOST_LEAD_MILLIS = 1000;
+
     private static final long STOPPING_SECONDS = 30;
 
     private final Receiver receiver;
@@ -30,6 +35,7 @@ public final class Inbox implements ParcelInput {
     private final BlockingQueue<Request> arrivals = new LinkedBlockingQueue<>();
     private final Queue<Request> parsed = new ArrayDeque<>();
     private final CountDownLatch ended = new CountDownLatch(1);
+    private final CatchUp catchUp = new CatchUp();
     private volatile boolean isStopping;
 
     public Inbox(Receiver receiver, Path spool) throws IOException {
@@ -61,28 +67,45 @@ public final class Inbox implements ParcelInput {
         writer.finish(open.label(), parcel -> {
             packed.add(new PackedRequests(parcel, log, feed));
             for (RequestLog.Part part : open.parts())
-                packed.getFirst().add(new Request(part.message(), feed).parse(), part.from(), part.to());
+                packed.getFirst().add(new Request(part.message(), feed).parse(), part.from(), part.to(), _ -> 0, 0);
         });
         packed.getFirst().finish();
     }
 
     private void sendParcel(ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
-        if (parsed.isEmpty()) parseArrivals(writer.untilDue(TICK_MILLIS));
+        if (!catchUp.isOn() && parsed.isEmpty()) parseArrivals(writer.untilDue(TICK_MILLIS));
         var load = new Load(feed);
+        writer.ask(load);
+        catchUp.note(writer.awaitedFrom(), System.currentTimeMillis());
+        if (catchUp.isOn()) parseArrivals(Duration.ZERO);
+        if (parsed.isEmpty()) catchUp.noteSilence(System.currentTimeMillis());
+        if (parsed.isEmpty() && catchUp.isOn()) return;
         writer.send(load);
         if (load.packed != null) load.packed.finish();
+        List<Digest> turnedAway = load.whole.stream()
+                .filter(Request::isTurnedAway)
+                .map(each -> each.digest)
+                .toList();
+        catchUp.noteAnswers(load.whole.size() - turnedAway.size(), turnedAway, System.currentTimeMillis());
         for (Request request : load.whole)
             request.answer(log.progressOf(request.digest).skipped());
     }
 
-    /** Waits only for the first. */
+    /** Waits so long for the first, and for any senders that are catching up. */
     private void parseArrivals(Duration patience) throws IOException, InterruptedException {
-        int rows = 0;
-        Request request = arrivals.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
-        for (; request != null; request = rows < ENOUGH_ROWS ? arrivals.poll() : null) {
+        int rows = parsed.stream().mapToInt(each -> each.samples().size()).sum();
+        for (long millis = patience.toMillis(); rows < ENOUGH_ROWS; millis = 0) {
+            Request request = arrivals.poll(
+                    Math.max(millis, catchUp.patienceMillis(System.currentTimeMillis())), TimeUnit.MILLISECONDS);
+            if (request == null) return;
+            catchUp.noteRequest(request.digest);
             parsed.add(request.parse());
             rows += request.samples().size();
         }
+    }
+
+    private long arrivalOf(Request request, int row) {
+        return catchUp.arrivalOf(request.ownMillis(row), request.arrivedMillis);
     }
 
     /** The requests of one parcel. */
@@ -96,23 +119,41 @@ public final class Inbox implements ParcelInput {
         @Nullable
         PackedRequests packed;
 
+        /** Once it is filled, the earliest that any of those requests' senders has come to. */
+        private long reached = Long.MAX_VALUE;
+
         Load(Feed feed) {
             this.feed = feed;
         }
 
         @Override
         public long readUntil() {
-            long now = System.currentTimeMillis();
+            // A stall since then has yet to be noted.
+            long now = catchUp.notedMillis();
+            if (catchUp.isOn()) return Math.min(reached, now);
             return (parsed.isEmpty() ? arrivals : parsed).peek() instanceof Request next ? next.arrivedMillis : now;
         }
 
         /** The receiver passes no request on while an equal one awaits its answer. */
         @Override
         public void fill(Parcel parcel) {
+            long firstEnd = parsed.stream()
+                    .mapToLong(each -> arrivalOf(each, Integer.MAX_VALUE))
+                    .min()
+                    .orElse(0);
+            long until = catchUp.isOn() ? firstEnd + MOST_LEAD_MILLIS : Long.MAX_VALUE;
             var requests = new PackedRequests(parcel, log, feed);
-            while (parsed.peek() instanceof Request request
-                    && requests.add(request, log.progressOf(request.digest).rows(), Integer.MAX_VALUE))
-                whole.add(parsed.remove());
+            for (Request request : List.copyOf(parsed)) {
+                int next = requests.add(
+                        request,
+                        log.progressOf(request.digest).rows(),
+                        Integer.MAX_VALUE,
+                        row -> arrivalOf(request, row),
+                        until);
+                catchUp.noteDelay(request.ownMillis(Integer.MAX_VALUE), request.arrivedMillis);
+                reached = Math.min(reached, arrivalOf(request, next));
+                if (next >= request.samples().size() && parsed.remove(request)) whole.add(request);
+            }
             if (!requests.parts().isEmpty()) packed = requests;
         }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /** Puts requests' rows into one parcel, and then finds from its receipts what became of each. */
 final class PackedRequests {
@@ -34,24 +35,32 @@ final class PackedRequests {
         this.feed = feed;
     }
 
-    /** Adds a request's rows from one up to another, or as many as fit. Returns whether all did. */
-    boolean add(Request request, int from, int to) {
+    /**
+     * Adds a request's rows from one up to another, or as many as fit. Returns the first that it hasn't added.
+     *
+     * @param arrivals when each row came
+     * @param untilMillis it stops at a row that came later
+     */
+    int add(Request request, int from, int to, IntToLongFunction arrivals, long untilMillis) {
         int end = Math.min(to, request.samples().size()), next = from, skipped = 0;
         var places = new ArrayList<Long>();
-        for (; next < end && parcel.takes(request.arrivedMillis); next++)
+        for (; next < end; next++) {
+            long arrived = arrivals.applyAsLong(next);
+            if (arrived > untilMillis || !parcel.takes(arrived)) break;
             try {
                 Request.Sample sample = request.samples().get(next);
                 if (!log.isSaved(sample.id()))
-                    places.add(placeOfSample.computeIfAbsent(sample.id(), _ -> add(sample, request.arrivedMillis)));
+                    places.add(placeOfSample.computeIfAbsent(sample.id(), _ -> add(sample, arrived)));
             } catch (MalformedException e) {
                 feed.skipped(e);
                 request.noteProblem(String.valueOf(e.getMessage()));
                 skipped++;
             }
+        }
         if (next > from)
             packed.add(new Packed(
                     request, new RequestLog.Part(request.digest, request.message, from, next), skipped, places));
-        return next >= end;
+        return next;
     }
 
     private long add(Request.Sample sample, long arrivedMillis) {

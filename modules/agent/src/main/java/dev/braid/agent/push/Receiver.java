@@ -103,7 +103,7 @@ public final class Receiver implements AutoCloseable {
         try (exchange) {
             try {
                 admit(exchange);
-                Request.Outcome outcome = take(exchange, feed, inbox).outcome.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+                Request.Outcome outcome = take(exchange, feed, inbox).awaitOutcome(PATIENCE_SECONDS);
                 if (outcome.isReadable()) protocol.acknowledge(exchange, outcome);
                 else protocol.refuse(exchange, 400, outcome.problem());
             } catch (Refusal refusal) {

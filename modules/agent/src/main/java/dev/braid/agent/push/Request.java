@@ -9,6 +9,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One request, on its way into parcels. Its rows are made only when its turn comes, which bounds their memory. */
@@ -30,6 +34,7 @@ final class Request {
     final long arrivedMillis = System.currentTimeMillis();
     final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
+    private final AtomicInteger listeners = new AtomicInteger();
     private final ParcelInput.Feed feed;
     private List<Sample> samples = List.of();
 
@@ -38,6 +43,7 @@ final class Request {
 
     private String problem = "";
     private boolean isReadable = true;
+    private volatile boolean wasTurnedAway;
 
     Request(byte[] message, ParcelInput.Feed feed) {
         this.message = message;
@@ -48,6 +54,30 @@ final class Request {
     /** One for each row. */
     List<Sample> samples() {
         return samples;
+    }
+
+    /** That of a row, or of the last if it has no more. */
+    long ownMillis(int row) {
+        return samples.isEmpty()
+                ? arrivedMillis
+                : feed.timeOf(samples.get(Math.min(row, samples.size() - 1)).values(), arrivedMillis);
+    }
+
+    Outcome awaitOutcome(long seconds) throws ExecutionException, InterruptedException, TimeoutException {
+        listeners.incrementAndGet();
+        try {
+            return outcome.get(seconds, TimeUnit.SECONDS);
+        } catch (TimeoutException e) {
+            wasTurnedAway = true;
+            throw e;
+        } finally {
+            listeners.decrementAndGet();
+        }
+    }
+
+    /** Whether its sender has been told to send it again, and has yet to. */
+    boolean isTurnedAway() {
+        return wasTurnedAway && listeners.get() == 0;
     }
 
     void noteProblem(String another) {
