@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """agent-inputs.py kafka|pushed|pipe SEED [FAULTS]: a site's only source is an agent, whose input gets 50 numbered rows a second through drawn faults.
 Each row must be saved once. It must count in a window, and no window may be empty, unless that window counts a missing source or the agent
-had told the site not to wait. With RELEASE_0_7 naming a built checkout and --upgrade, the first agent is that release's, and is killed in mid-parcel."""
+had told the site not to wait. With RELEASE_0_7 naming a built checkout and --upgrade, the first agent is that release's, and is killed in mid-parcel.
+--beside adds three sound probes, so that the site gives up on the agent where it would have waited."""
 import glob, itertools, queue
 from rig.far_topics import *
 from rig.pushing import series, snappy, Listening
@@ -10,9 +11,9 @@ kind, draw = sys.argv[1], random.Random(int(sys.argv[2]))
 turns = int(sys.argv[3]) if sys.argv[3:] and sys.argv[3].isdigit() else 8
 COLUMNS = 'ts TIMESTAMP NOT NULL, "value" BIGINT' if kind == "pushed" else COLUMNS
 NUMBER = "value" if kind == "pushed" else "v"
-SQL = f"CREATE STREAM s ({COLUMNS}); CREATE QUERY q AS SELECT COUNT(*) AS n FROM s;"
+SQL = f"CREATE STREAM s ({COLUMNS}); CREATE QUERY q AS SELECT COUNT(*) AS n FROM s WHERE source IN ('a', 'b');"
 if kind == "kafka":
-    topic = FarTopic(partitions=3)
+    topic = FarTopic(partitions=3, sql=SQL)
     c, site_link, producer = topic.cluster, topic.site_link, Producer(topic.kafka)
 else:
     c = Cluster({"ams": 3}, SQL).form()
@@ -21,6 +22,7 @@ began, runs, source, spool, listening = this_window(), itertools.count(), "a", 0
 token = c.braid("token", "--role", "ingest").stdout.strip()
 made, shards, over, excused = [], [queue.Queue() for _ in range(3)], threading.Event(), []
 console = Console(c, "ams-1", "q")
+probes = [Probe(c, list(c.nodes), f"probe-{n}", lambda *_: [], "s") for n in range(3 * ("--beside" in sys.argv))]
 
 
 def start(home=HOME):

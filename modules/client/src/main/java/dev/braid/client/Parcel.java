@@ -25,6 +25,9 @@ public final class Parcel {
     /** So that the single millisecond of a rival, which asks about a batch or ends a run, is never taken for that batch. */
     static final long LEAST_SPAN_MILLIS = 2;
 
+    /** A question that loses a race is refused before the winner is saved, so only a further one learns how far that reaches. */
+    static final int MOST_RACES = 3;
+
     /** Held windows are freed step by step, and yet faster than time passes on the longest path. */
     private static final long MOST_SPAN_MILLIS = 5000;
 
@@ -115,17 +118,18 @@ public final class Parcel {
         // Whoever asks must send the very same batch, or an earlier question would pass for the rows.
         var columns = new Schema(sender.schema.fields().subList(0, label.columns()));
         long until = label.isOfRelease07() ? label.until() : label.from() + 1;
-        try {
-            new BatchSender(sender.nodes, label.site(), label.stream(), columns)
-                    .send(Batch.of(label.source(), label.from(), until, false, new Rows(columns)), trouble);
-            return false;
-        } catch (RefusedException refusal) {
-            // Its rows are then too old or too new to be saved, which their own batches will report.
-            if (refusal.saysExpired() || isOfWrongClock(refusal, label.until(), nowMillis)) return false;
-            if (refusal.status() == 409 && refusal.coveredUntil > label.from())
-                return refusal.coveredUntil >= label.until();
-            throw refusal;
-        }
+        var itsSender = new BatchSender(sender.nodes, label.site(), label.stream(), columns);
+        for (int tries = 1; ; tries++)
+            try {
+                itsSender.send(Batch.of(label.source(), label.from(), until, false, new Rows(columns)), trouble);
+                return false;
+            } catch (RefusedException refusal) {
+                // Its rows are then too old or too new to be saved, which their own batches will report.
+                if (refusal.saysExpired() || isOfWrongClock(refusal, label.until(), nowMillis)) return false;
+                if (refusal.status() == 409 && refusal.coveredUntil > label.from())
+                    return refusal.coveredUntil >= label.until();
+                if (refusal.status() != 409 || tries == MOST_RACES) throw refusal;
+            }
     }
 
     /** Whether this clock agrees with the site that a batch is ahead, and so was ahead itself when the batch was packed. */

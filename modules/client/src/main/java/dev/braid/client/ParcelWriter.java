@@ -162,6 +162,7 @@ public final class ParcelWriter implements Closeable {
 
     /** After a silence, learns with an empty batch from where the site waits for this source. */
     public void ask(Input input) throws IOException, InterruptedException {
+        int races = 0;
         while (isRunning && Math.abs(clock.millis() - answeredMillis) > GRACE_MILLIS) {
             Parcel question = begin();
             question.seal(site(), from + 1);
@@ -170,8 +171,9 @@ public final class ParcelWriter implements Closeable {
                 return;
             } catch (RefusedException refusal) {
                 // An earlier run has come further than this one knew.
-                if (refusal.status() != 409 || refusal.coveredUntil <= from) throw refusal;
-                from = refusal.coveredUntil;
+                if (refusal.status() != 409 || (refusal.coveredUntil <= from && ++races == Parcel.MOST_RACES))
+                    throw refusal;
+                from = Math.max(from, refusal.coveredUntil);
             }
         }
     }

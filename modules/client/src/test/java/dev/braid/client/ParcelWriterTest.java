@@ -172,6 +172,25 @@ class ParcelWriterTest {
         assertThat(site.rows()).hasSize(10);
     }
 
+    @Test
+    void aQuestionThatLosesARaceIsAskedAgain() throws Exception {
+        try (var writer = writer("a")) {
+            log.sendAll(writer);
+            letRowsArrive(3, 10);
+            log.failsAfterStoring = true;
+            assertThatThrownBy(() -> log.sendAll(writer)).hasMessage("killed");
+            var offers = new AtomicLong();
+            site.refusalStatus = 409;
+            site.coveredUntil = log.label.from();
+            site.saves = batch -> LateRows.isCarrier(batch) || offers.incrementAndGet() % 2 == 0;
+            writer.finish(log.label, parcel -> log.rows.forEach(row -> add(row, parcel)));
+            log.saved = log.packed;
+            writer.ask(log);
+            site.saves = _ -> true;
+        }
+        assertThat(site.rows()).hasSize(3);
+    }
+
     /** Its packer and two heirs each send a drawn share of a parcel, in a drawn order. The heirs' input may have lost rows. */
     @Test
     void whoeverCompletesAParcelEachRowCountsOnce() throws Exception {

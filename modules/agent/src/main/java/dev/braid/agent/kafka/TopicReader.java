@@ -141,10 +141,11 @@ public final class TopicReader implements ParcelInput {
         var rows = new TopicRows(held, options.topic, saved, feed);
         var input = new Topic(held, rows, saved, writer, feed);
         Tenure.Coverage last = coverageOf(from);
-        boolean isOwn = last.site().equals(writer.site()) && last.source().equals(writer.source());
         if (!hasRead) writer.goOnFrom(last.until());
         // This source holds the windows before the last one lets them go.
         writer.ask(input);
+        // Only now is the site sure to be known.
+        boolean isOwn = last.site().equals(writer.site()) && last.source().equals(writer.source());
         if (!isOwn && !hasRead && !last.site().isEmpty()) writer.endRun(last.site(), last.source(), last.until());
         hasRead = true;
         while (!isStopping) {
