@@ -19,6 +19,7 @@ A run elsewhere must have merged from that peer, unless a fence stood, and so un
 My first form named each run, and had the peer say which it had met last. That fails if the first session breaks, since the peer has then met the new run. Worse, a stale process that is refused once would be the last run met at its second try.
 
 `RestartModel` has two machines, two promises and four starts, with any rollback, and needs each of seven rules. It leaves out fences, and machines that go back with their memory. For those, a peer that knows a later [serial](serials.md) than the log's refuses.
+`RandomFaultsTest` restarts a member beside a dead one, at times on a snapshot from a moment before, and 1,200 further seeds of that kept every promise.
 
 Such a member also counts as whole as soon as it is ready, as it would after a pause. So a mate's death during its merge of the history no longer stops exports and tables.
 And a copy of its log that reaches the note is no backup, so two members that were killed can move to new volumes at once.

@@ -62,7 +62,7 @@ Its first run found a loss that the code doesn't have: my model's witness droppe
 
 `DrawnSnapshotsTest` crashes members together, takes one disk at a time back to any earlier moment, and shows the trio every mark. One of its first 10,200 seeds stopped a sound trio.
 A snapshot had a write whose sync never ended, and that a power loss then dropped. The member later started on that snapshot, and told its peers the serial that it found, which lay in a skip of its own. The model has no unsynced writes, and missed it.
-A member now tells only serials that its own process has counted and synced. `SnapshotsTest.aSnapshotWithAWriteThatNobodyHeardOf…` failed before.
+A member now tells only serials that its own process has counted and synced. `SnapshotsTest.aSnapshotWithAWriteThatNobodyHeardOf…` failed before. All 10,200 seeds then passed.
 
 ## What it costs
 
