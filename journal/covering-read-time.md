@@ -53,6 +53,7 @@ They were compared on paper, and only the chosen ones were built.
 - The first `CatchUp` counted the requests that it was owed. The campaign showed one shard's requests passing for another's, which was still backing off, and whose 15 rows were then late. Those that were turned away are now awaited by their digests.
 - It also looked for a stall only before it waited for a request. A freeze within that wait gave four empty windows.
 - A question that loses a race with the last agent's batch gets a 409 that says nothing yet. It was taken as final, which could end a successor, and is now asked again.
+- A draft asked for a rebalance only when it had some partitions. A member that inherits none, as after its topic was deleted, then never got any. `topic-made-again-skips-records` showed it.
 - A recording that is piped in never leaves the pipe empty. A reader that finds only late rows, from its start or for 2 s, covers the present as before.
 - Kafka answers a connection's requests in order, so a question to the consumer waits behind a fetch of a quiet partition. The ends come from the admin client, and a fetch waits 50 ms at most.
 

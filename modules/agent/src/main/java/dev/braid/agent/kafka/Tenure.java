@@ -69,7 +69,7 @@ final class Tenure implements ConsumerRebalanceListener {
     private Title title = new Title(0, "");
     private long number;
     private @Nullable Checkpoint committed;
-    private boolean wasRebalanced;
+    private boolean wasAssigned;
 
     Tenure(Admin admin, Properties common, TopicOptions options, Path spool)
             throws ExecutionException, InterruptedException {
@@ -184,29 +184,28 @@ final class Tenure implements ConsumerRebalanceListener {
             if (System.nanoTime() - began > JOINING.toNanos())
                 throw new TimeoutException("the group " + options.group + " has not given the agent every partition");
             // A successor inherits its predecessor's partitions, though the topic may have gained some.
-            if (wasRebalanced && !consumer.assignment().isEmpty()) consumer.enforceRebalance();
-            wasRebalanced = false;
+            if (wasAssigned) consumer.enforceRebalance();
+            wasAssigned = false;
             consumer.poll(Duration.ofMillis(100));
         }
-        wasRebalanced = false;
+        wasAssigned = false;
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
-        wasRebalanced = true;
+        wasAssigned = true;
         consumer.pause(assigned);
         for (TopicPartition partition : assigned) consumer.seek(partition, 0);
     }
 
     @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
-        wasRebalanced = true;
-    }
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {}
 
     /** The group may have had another reader between two assignments, so a second one ends this tenure. */
     ConsumerRecords<byte[], byte[]> poll(Duration patience) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(patience);
-        if (wasRebalanced) throw new TimeoutException("the group " + options.group + " has been rebalanced");
+        if (wasAssigned || consumer.assignment().size() < partitions)
+            throw new TimeoutException("the group " + options.group + " has been rebalanced");
         return records;
     }
 
