@@ -926,6 +926,10 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## Tests and operators' tools
 
+- [status-blames-live-queries](status-blames-live-queries.md)
+- [late-spell-blames-a-sound-site](late-spell-blames-a-sound-site.md)
+- [exported-answer-loses-its-remarks](exported-answer-loses-its-remarks.md)
+- [sign-in-page-names-a-former-login](sign-in-page-names-a-former-login.md)
 - [backlog-test-takes-a-hedge-for-an-outage](backlog-test-takes-a-hedge-for-an-outage.md)
 - [kafka-test-expects-an-empty-spool](kafka-test-expects-an-empty-spool.md)
 - [known-k30-test-servers-share-a-port](known-k30-test-servers-share-a-port.md)

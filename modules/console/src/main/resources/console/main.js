@@ -14,6 +14,9 @@ const landLoaded = loadLand();
 /** @type {App | undefined} */
 let app;
 
+const LOGIN_CHECK_MILLIS = 500;
+let loginCheck = 0;
+
 /** Without a token, the browser's cookie may do. @param {{token?: string, lab?: string, labToken?: string}} secrets */
 async function enter({ token, lab, labToken }) {
   try {
@@ -38,6 +41,7 @@ async function enter({ token, lab, labToken }) {
 }
 
 function close() {
+  clearInterval(loginCheck);
   app?.close();
   app = undefined;
   forgetVerdict();
@@ -48,12 +52,16 @@ function close() {
 /** @param {string} reason @param {Cluster} [kept] a login that the browser still has */
 function leave(reason, kept) {
   if (app) close();
+  clearInterval(loginCheck);
+  // Another tab may end that login, or begin someone else's.
+  const isKept = () => loginMark() === kept?.viewer;
+  if (kept) loginCheck = window.setInterval(() => isKept() || leave(reason), LOGIN_CHECK_MILLIS);
   const login = kept && {
     name: kept.userName,
     resume: () => enter({}),
     end: () => {
       forgetViewer();
-      kept.signOut();
+      if (isKept()) kept.signOut();
       leave('');
     },
   };

@@ -19,8 +19,18 @@ export function toCsv(columns, results) {
   return csvOf([['window_utc', ...columns, ...marks], ...lines]);
 }
 
+/**
+ * If the answer has remarks, a last column has them, in a line of its own if there is no other.
+ * @param {string[]} columns @param {Value[][]} lines @param {string[]} remarks
+ */
+export function answerToCsv(columns, lines, remarks) {
+  if (!remarks.length) return csvOf([columns, ...lines]);
+  const marked = (lines.length ? lines : [columns.map(() => null)]).map((line) => [...line, remarks.join(' ')]);
+  return csvOf([[...columns, 'remarks'], ...marked]);
+}
+
 /** @param {Value[][]} lines */
-export function csvOf(lines) {
+function csvOf(lines) {
   return lines.map((line) => `${line.map(field).join(',')}\r\n`).join('');
 }
 

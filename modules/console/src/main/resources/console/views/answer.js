@@ -1,5 +1,5 @@
 import { readable } from '../data/columns.js';
-import { csvOf } from '../data/csv.js';
+import { answerToCsv } from '../data/csv.js';
 import { html, nothing } from '../libraries.js';
 import { saveCsv } from './export.js';
 import { plural, sentence } from './format.js';
@@ -20,7 +20,8 @@ export function answerCard(question, cancel) {
   const { columns: names = [], types = [], rows: values = [] } = question.answer ?? {};
   const columns = names.map((name, index) => ({ name, type: typeOf(types[index] ?? '') }));
   const rows = readable(values, columns);
-  const save = () => saveCsv('answer', csvOf([names, ...rows.map((row) => names.map((name) => row[name] ?? null))]));
+  const lines = () => rows.map((row) => names.map((name) => row[name] ?? null));
+  const save = () => saveCsv('answer', answerToCsv(names, lines(), remarksOf(question.answer)));
   return html`
     <section class="card answer">
       <header>

@@ -9,12 +9,13 @@ const MOST_LINES = 100;
 
 /** The past week's spells of late windows. @param {App} app */
 export function incidentList(app) {
-  /** @type {Incident[]} */
-  const incidents = app.page('incidents', 5).value?.incidents ?? [];
+  /** @type {{node?: string, incidents?: Incident[]}} */
+  const { node, incidents = [] } = app.page('incidents', 5).value ?? {};
   if (!incidents.length) return nothing;
   return html`
     <section class="card scroll tall incidents">
       <header><h2>Late spells in the past week</h2></header>
+      <p class="hint foot" role="note">As ${node} saw them. It knows nothing of any time in which it was down, so a spell may have been longer, or be missing.</p>
       ${incidents.slice(0, MOST_LINES).map(
         ({ from_ms, until_ms, cause, queries, worst }) => html`
           <details class="foot">

@@ -411,13 +411,7 @@ final class Diagnosis {
             if (isExplained(query)) return;
             List<NodeId> nodes = replicas.stream().map(Replica::node).toList();
             List<NodeId> away = nodes.stream().filter(this::isAway).toList();
-            // The history that a new version replays was never due.
-            long due = Lag.replaysHistory(view, state, query) ? 0 : view.present(query.plan()) - query.firstWindow();
-            long behind = replicas.stream()
-                    .flatMapToLong(replica -> Lag.replicaBehind(view, query, ReplicaId.of(replica)).stream())
-                    .map(windows -> Math.min(windows, due))
-                    .min()
-                    .orElse(0);
+            long behind = windowsBehind(query, replicas);
             boolean isDown = away.size() == nodes.size();
             if (!isDown && behind < STALE_WINDOWS) {
                 if (away.size() == nodes.size() - 1)
@@ -429,7 +423,8 @@ final class Diagnosis {
             List<String> served = running.stream()
                     .filter(other -> other.equals(query)
                             || (!isExplained(other)
-                                    && state.catalog().replicasFor(other).contains(replicas.getFirst())))
+                                    && state.catalog().replicasFor(other).contains(replicas.getFirst())
+                                    && (isDown || windowsBehind(other, replicas) >= STALE_WINDOWS)))
                     .map(Query::name)
                     .distinct()
                     .toList();
@@ -452,6 +447,17 @@ final class Diagnosis {
                                 + "` for its cost and `braid routes` for its links",
                         served);
         });
+    }
+
+    private long windowsBehind(Query query, List<Replica> replicas) {
+        // The history that a new version replays was never due.
+        long due = Lag.replaysHistory(view, state, query) ? 0 : view.present(query.plan()) - query.firstWindow();
+        return replicas.stream()
+                .flatMapToLong(
+                        replica -> Lag.replicaBehindFor(view, state.topology(), query, ReplicaId.of(replica)).stream())
+                .map(windows -> Math.min(windows, due))
+                .min()
+                .orElse(0);
     }
 
     /** One dead node leaves many stages with one replica. */

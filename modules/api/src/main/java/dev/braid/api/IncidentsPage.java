@@ -66,6 +66,7 @@ record IncidentsPage(ControlParts context, RpcForwarder forwarder) {
             case SEAL -> "waiting for the rows of " + sites;
             case STAGE -> "a stage was behind at " + sites;
             case NETWORK -> "frames did not come from " + sites;
+            case ISOLATION -> "this node, at " + sites + ", heard no other site";
             case UNKNOWN -> "unknown; this node may have stood still";
         };
     }

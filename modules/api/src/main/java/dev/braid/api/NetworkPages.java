@@ -67,7 +67,7 @@ final class NetworkPages {
                         line,
                         "windows_behind",
                         context.placer().isInCharge()
-                                ? Lag.replicaBehind(context.view(), query, ReplicaId.of(replica))
+                                ? Lag.replicaBehindFor(context.view(), state.topology(), query, ReplicaId.of(replica))
                                 : OptionalLong.empty());
             }
         call.answer(page);

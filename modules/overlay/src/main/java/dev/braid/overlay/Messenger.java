@@ -67,6 +67,11 @@ public interface Messenger {
         return false;
     }
 
+    /** Whether nothing has come from any other site for a while. */
+    default boolean isIsolated() {
+        return false;
+    }
+
     /** Whether the way to a peer has lately been shown to have little room. */
     default boolean narrow(NodeId peer) {
         return false;

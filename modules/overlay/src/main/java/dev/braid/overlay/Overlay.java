@@ -24,6 +24,9 @@ import java.util.Set;
 
 /** One node's part of the overlay. It starts listening when it is made. */
 public final class Overlay implements Messenger, FrameStreams, Routes {
+    /** A node that waits for a window asks after it more often than that. */
+    private static final long ISOLATION_NANOS = 3_000_000_000L;
+
     private final Loop loop;
     private final Geography geography;
     private final Keyring keyring;
@@ -133,6 +136,13 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     @Override
     public boolean jammed(NodeId peer) {
         return messages.jammed(peer);
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return links.peers().stream()
+                .noneMatch(peer ->
+                        !peer.node().site().equals(geography.self().site()) && peer.wasHeardWithin(ISOLATION_NANOS));
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.FencedStreams;
 import dev.braid.replica.flow.Producer;
+import dev.braid.replica.protocol.HoldUps;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.WorkMeter;
 import java.util.ArrayList;
@@ -80,6 +81,13 @@ final class ResultsContext {
         }
         first.addAll(rest);
         peers = first;
+    }
+
+    /** A node that hears no other site has no evidence against those that it waits for. */
+    HoldUps asFarAsKnown(HoldUps holdUps) {
+        String here = dataflow().catalog().topology().siteOf(self).name();
+        boolean blamesOthers = holdUps.sites().stream().anyMatch(site -> !site.equals(here));
+        return blamesOthers && messenger.isIsolated() ? new HoldUps(HoldUps.Kind.ISOLATION, List.of(here)) : holdUps;
     }
 
     Dataflow dataflow() {

@@ -307,7 +307,7 @@ final class VersionResults implements FrameReceiver.Listener {
         if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
         receiver.lookAhead(CATCH_UP_WINDOWS);
         holdUps = context.poller.holdUps(stage, next);
-        waits.add(context.loop.wallMillis(), holdUps);
+        waits.add(context.loop.wallMillis(), context.asFarAsKnown(holdUps));
         noteIfLate(next);
         ReplicaMessage.Status status = context.poller.ask(stage.senders().getFirst(), stage.partition(), next);
         if (status != null && status.next() > next + FAR_WINDOWS)

@@ -45,7 +45,7 @@ final class WaitLog {
                 nowMillis - dueMillis,
                 share(waits, HoldUps.Kind.SEAL),
                 share(waits, HoldUps.Kind.STAGE),
-                share(waits, HoldUps.Kind.NETWORK),
+                share(waits, HoldUps.Kind.NETWORK) + share(waits, HoldUps.Kind.ISOLATION),
                 longest);
     }
 

@@ -47,6 +47,16 @@ class IncidentsTest extends OutageScenario {
     }
 
     @Test
+    void aSiteThatIsCutOffBlamesNoOther() {
+        Runnable heal = cut("s0");
+        run(20);
+        heal.run();
+        run(10);
+        assertThat(incidents(CONSOLE).at("/0/cause").asText()).isEqualTo("this node, at s0, heard no other site");
+        assertMostly("network_ms", incidents(CONSOLE).get(0));
+    }
+
+    @Test
     void slowReplicasAreTheStagesShare() {
         List<Machine> finals = finalReplicas();
         finals.forEach(machine -> machine.extraWorkNanos = 6_000_000_000L);

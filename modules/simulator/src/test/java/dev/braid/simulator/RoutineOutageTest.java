@@ -12,6 +12,7 @@ import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.world.Machine;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,6 +144,24 @@ class RoutineOutageTest extends OutageScenario {
         assertThat(ask("s0-1", "POST sites/s1/resume").status()).isEqualTo(200);
         awaitAllSites(60);
         checkResults();
+    }
+
+    @Test
+    void statusDoesNotBlameALiveQueryForItsJobsWaitingMember() {
+        start(
+                1,
+                10,
+                SQL.replaceAll("(?s)CREATE QUERY slowest.*", "")
+                        .replace("recent_slow WITH (leave_out_after = '2 s')", "waits"));
+        assertThat(cluster.catalog().sharedJobs()).hasSize(1);
+        cut(bystanders().getFirst());
+        run(25);
+        assertThat(consoles)
+                .filteredOn(Console::isLagging)
+                .isNotEmpty()
+                .allMatch(console -> console.query.equals("waits"));
+        assertThat(new String(ask("s0-1", "GET status").json(), StandardCharsets.UTF_8))
+                .doesNotContain("stage-behind");
     }
 
     private List<Console> consolesAt(String site) {

@@ -61,6 +61,15 @@ class CustomerPageTest extends ScriptedSite {
     }
 
     @Test
+    void thatTabNamesNobodyOnceTheLoginHasEnded() {
+        typeEverywhere();
+        var other = new ConsolePage(tab.page.context(), "http://first.test/index.html", "token=wrong");
+        other.awaitText("still signed in as aurora");
+        tab.press("Sign out");
+        other.await(".sign-in:not(:has-text('aurora'))");
+    }
+
+    @Test
     void mutingUndoesNoEditAndNoDeletion() {
         openWithRules("edited", "deleted");
         run("site.put({name: 'edited', threshold: 20})");

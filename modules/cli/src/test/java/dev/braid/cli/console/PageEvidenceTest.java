@@ -310,6 +310,16 @@ class PageEvidenceTest extends ScriptedSite {
         open("at=" + (System.currentTimeMillis() / 1000 + 9000), ".remark:has-text('2 h from now')");
     }
 
+    @Test
+    void anAnswersExportSaysWhereItEnds() throws IOException {
+        open("view=sql", ".editor");
+        run("site.answer = {columns: ['n'], types: ['bigint'], rows: [{n: 7}], ends_at: {totals: 0}}");
+        tab.field("SQL").fill("SELECT 1");
+        tab.press("Run");
+        tab.await(".answer:has-text('1 row')");
+        assertThat(tab.export("Export CSV")).singleElement().asString().startsWith("7,\"totals is stale");
+    }
+
     private void pauseWithAnOutdatedList() {
         open(TOTALS, ".rows td:text-is('3')");
         tab.press("Pause");

@@ -113,7 +113,7 @@
     const until = Number(/< to_timestamp\((\d+)/.exec(sql)?.[1]);
     if (until > (site.queries.anomalies.last ?? Infinity) + 1 || (site.lacksRawRows && sql.includes('route_changes')))
       return Response.json({ error: 'a site does not answer' }, { status: 503 });
-    return new Response('event: answer\ndata: {"columns":[],"types":[],"rows":[]}\n\n');
+    return new Response(`event: answer\ndata: ${JSON.stringify(site.answer ?? { columns: [], types: [], rows: [] })}\n\n`);
   }
 
   const realFetch = fetch;

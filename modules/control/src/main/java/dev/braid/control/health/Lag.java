@@ -1,9 +1,11 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.TrioInput;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -23,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from the reports how far behind things are. Empty means that nobody who would know has reported. */
 public final class Lag {
@@ -184,7 +187,28 @@ public final class Lag {
 
     /** How many ended windows a replica has not finished. */
     public static OptionalLong replicaBehind(ClusterView view, Query query, ReplicaId copy) {
-        Replicas.Report report = view.report(copy);
+        return behind(view, query, copy, view.report(copy));
+    }
+
+    /** The same by the variants that the query reads, since a shared job's replica may be held up only for another member. */
+    public static OptionalLong replicaBehindFor(ClusterView view, Topology topology, Query query, ReplicaId copy) {
+        if (!(view.report(copy.node()) instanceof NodeReport node)) return OptionalLong.empty();
+        Partition placed = copy.partition();
+        List<Partition> read = query.epochs().stream()
+                .map(epoch -> placed.inVariant(Zones.variant(topology, epoch, placed.stage(), placed.zone())))
+                .toList();
+        return behind(
+                view,
+                query,
+                copy,
+                node.replicas().stream()
+                        .filter(report -> read.contains(report.partition()) && report.failure() == null)
+                        .findFirst()
+                        .orElse(null));
+    }
+
+    private static OptionalLong behind(
+            ClusterView view, Query query, ReplicaId copy, Replicas.@Nullable Report report) {
         if (report == null || report.nextWindow() == 0) return OptionalLong.empty();
         return OptionalLong.of(
                 report.nextWindow() >= query.endWindow() ? 0 : view.windowsBehind(copy, report.nextWindow()));

@@ -155,6 +155,10 @@ public final class Peer implements Link {
         return links.conditions.starved() || paths.primary.path().jammed(links.loop.nanos());
     }
 
+    public boolean wasHeardWithin(long nanos) {
+        return links.loop.nanos() - heardAt <= nanos;
+    }
+
     public Direct direct() {
         Path path = paths.direct;
         return new Direct(

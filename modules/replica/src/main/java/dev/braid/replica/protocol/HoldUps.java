@@ -20,7 +20,9 @@ public record HoldUps(Kind kind, List<String> sites) {
         /** The frame has been made and hasn't come, or its producers don't answer. */
         NETWORK,
         /** A site's own frame. Trios aren't asked, so this includes their stage and their uplink. */
-        SEAL
+        SEAL,
+        /** The waiting node's own site, which hears no other and so can't tell what happens there. */
+        ISOLATION
     }
 
     public void write(WireWriter out) {
