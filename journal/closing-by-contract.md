@@ -51,8 +51,10 @@ We wrote it after the fixes. Of its first 400 seeds, 11 failed through its own m
 An empty batch after a gap now begins a run. Any batch after a gap would have been simpler, but a backlog with four batches in flight has gaps all the time, and would hold windows.
 
 Seed 101155, one of the next 1,500, found another. A source that used a grace of 8 s was given up on in an outage, since the others had been heard after its first second. Half must now have been heard since its grace ran out.
+Seeds 200965 and 201434, of the next 2,400, found a third. A probe restarted within the window of its crash, and the lease for its gap ended before its new run's next batch was due. The lease now starts by the newest batch in the window.
+Three more failed because the model didn't allow for trouble that begins while a window waits for others.
 
-At 583111f9 the model failed 2 of its first 100 seeds.
+At 583111f9 an earlier form of the draw failed 2 of its first 100 seeds. With all fixes, 4,000 fresh seeds from 300001 had no late batch and no wrong count. Two closed a window later than the model and its 300 ms of slack allow, both after an outage: 301171 by 2 ms, and 302339 by 256 ms. Neither has been traced.
 
 ## What it costs
 
@@ -93,5 +95,7 @@ The second must give the window within 2 s, and the first must not give it witho
 A process that dies on a live machine does differ, since its connections are closed. That evidence has not been tried. The gateway would have to know which sources each lasting connection has carried. It would not change the second script, whose probe keeps no connection.
 
 **An undeclared probe's 10 s** stay. 5.5 s would cover one failover, but not a probe that two cuts follow (`ChasedProbeTest`), nor a stall of 6 to 10 s, which 0.7 rides out. A stream can set `failover_grace`.
+
+**A site whose clock is ahead.** In seed 5671 of the simulator, a whole trio started under clocks that were 6 s fast. A probe that had been given up on then never seemed to reach the present, so it was not awaited again, and a window lacked its rows and counted nobody missing. Its clock is not within half a grace of the site's, which the promise needs.
 
 **By reading,** a query with lateness still counts as missing a source that was given up on in the window in which it began. From the seal alone, its first batch looks like one that overtook another.

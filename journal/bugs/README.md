@@ -80,6 +80,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## Only a source's own silence counts against it
 
+- [tls-handshakes-make-probes-late](tls-handshakes-make-probes-late.md) ([script](../../checks/regressions/late-rows/tls-handshakes-make-probes-late.md))
 - [behind-at-a-busy-site-is-late](behind-at-a-busy-site-is-late.md)
 - [burst-of-relayed-probes-is-late](burst-of-relayed-probes-is-late.md)
 - [dead-target-listed-twice-counts-once](dead-target-listed-twice-counts-once.md)

@@ -50,6 +50,17 @@ class ClosingContractTest {
     }
 
     @Test
+    void theWaitForItsGapDoesNotCutItsNewRunShort() {
+        site.start().addProbes(6, false);
+        PacedSource before = source("a").declaring(100, 1000).every(1000).startAt(100);
+        site.run(12_000).runToPhase(200);
+        before.crash();
+        PacedSource after = source("a").declaring(100, 1000).every(1000).startAt(990);
+        site.run(8000);
+        assertThat(after.sent).allMatch(sent -> sent.receipt.lateWindows().isEmpty());
+    }
+
+    @Test
     void aSourceMaySlowToOnceASecondUnlessItHasDeclaredLess() {
         site.start().addProbes(4, false);
         PacedSource source = source("a").declaring(200, 1000).every(250).startAt(950);

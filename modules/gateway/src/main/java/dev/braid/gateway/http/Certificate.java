@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -26,10 +25,6 @@ public final class Certificate {
     public record Loaded(SslContext context, long expiresMillis) {}
 
     private final ClusterFile.Tls files;
-
-    /** A handshake takes milliseconds, and thousands of probes may want one at once. */
-    private final Executor handshakes = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("tls").factory());
 
     private volatile Loaded loaded;
 
@@ -63,7 +58,7 @@ public final class Certificate {
         return ((JdkSslContext) loaded.context).context();
     }
 
-    SslHandler newHandler(ByteBufAllocator allocator) {
+    SslHandler newHandler(ByteBufAllocator allocator, Executor handshakes) {
         return loaded.context.newHandler(allocator, handshakes);
     }
 

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class HttpServer {
     private final MovingConnections moves = new MovingConnections();
     private final ReusedReceiveBuffer input = new ReusedReceiveBuffer(READ_BYTES, 1, READS_PER_PASS);
     private final @Nullable Certificate certificate;
+    private final Handshakes handshakes;
     private final Metrics metrics;
     private final ReplyBudget replyBudget;
     private final Heap.Room connectionRoom;
@@ -78,6 +80,12 @@ public final class HttpServer {
     public HttpServer(EventLoop io, Loop loop, HttpLimits limits, @Nullable Certificate certificate, Metrics metrics) {
         this.limits = limits;
         this.certificate = certificate;
+        // A handshake takes milliseconds, and thousands of probes may want one at once.
+        handshakes = new Handshakes(
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("tls").factory()),
+                loop::nanos);
+        moves.handshakesWait(handshakes::holdsUpSinceNanos);
         this.metrics = metrics;
         replyBudget = new ReplyBudget(loop.heap().room(HeapUse.UNREAD_REPLIES, limits.bodyBytes()));
         connectionRoom = loop.heap().room(HeapUse.CONNECTIONS);
@@ -197,7 +205,8 @@ public final class HttpServer {
         HttpLoop loop = dealer.deal(0);
         loop.run(() -> {
             channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-            if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
+            if (certificate != null)
+                channel.pipeline().addLast(certificate.newHandler(channel.alloc(), handshakes.forConnection()));
             else channel.config().setRecvByteBufAllocator(input);
             loop.admit(channel);
             channel.closeFuture().addListener(_ -> countOpen(-1));

@@ -5,10 +5,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** The connections that have left one loop, and have yet to be read by the next. Any thread may call it. */
 public final class MovingConnections {
     private volatile OptionalLong newOnesWaitSinceNanos = OptionalLong.empty();
+    private volatile Supplier<OptionalLong> handshakesWaitSinceNanos = OptionalLong::empty;
     private final Map<Long, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
     private final AtomicLong begun = new AtomicLong();
     private final AtomicLong ended = new AtomicLong();
@@ -38,7 +41,13 @@ public final class MovingConnections {
         newOnesWaitSinceNanos = sinceNanos;
     }
 
+    /** The same for those that wait for this node's part in their handshakes. */
+    public void handshakesWait(Supplier<OptionalLong> sinceNanos) {
+        handshakesWaitSinceNanos = sinceNanos;
+    }
+
     OptionalLong newOnesWaitSinceNanos() {
-        return newOnesWaitSinceNanos;
+        return LongStream.concat(newOnesWaitSinceNanos.stream(), handshakesWaitSinceNanos.get().stream())
+                .reduce((one, other) -> one - other < 0 ? one : other);
     }
 }

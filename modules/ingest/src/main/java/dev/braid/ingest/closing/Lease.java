@@ -130,14 +130,16 @@ final class Lease {
     long owedSinceAt(long window, long nowMillis) {
         long pauseMillis = Math.max(
                 spanMillis(), source.stream.graceMillis() > Windows.LENGTH_MILLIS ? source.stream.graceMillis() : 0);
-        long dueAt = availability.nowAt() - nowMillis + source.progress(window) + pauseMillis;
+        long dueAt =
+                availability.nowAt() - nowMillis + Math.max(source.progress(window), newestIn(window)) + pauseMillis;
         return source.budget.isSpent() ? dueAt : Math.max(dueAt, renewedAt);
     }
 
     Remainder remainder(long window, long nowMillis) {
         long now = availability.nowAt(), throughAt = availability.throughAt(), grace = source.stream.graceMillis();
         long progress = source.newestUntil == 0 ? Windows.startMillis(window) : source.progress(window);
-        long startAt = now - nowMillis + Math.max(startMillis(window, progress), leastStartMillis(window, progress));
+        long reached = Math.max(progress, newestIn(window));
+        long startAt = now - nowMillis + Math.max(startMillis(window, reached), leastStartMillis(window, reached));
         // Short waits start again after any doubt. The long one would then never end at a site with many false alarms.
         long shortStartAt = Math.max(startAt, availability.doubtedAt());
         if (source.budget.isSpent())
@@ -156,6 +158,11 @@ final class Lease {
     boolean mayHaveBeenKeptOut(long progress, long nowMillis) {
         long madeFromAt = availability.nowAt() - Math.min(nowMillis - progress, source.stream.failoverGraceMillis());
         return Math.max(refusedAt, availability.shutOutAt()) >= madeFromAt;
+    }
+
+    /** A run that has begun behind a gap owes the rest of the window, and has a lease for that. 0 if it has covered the end. */
+    private long newestIn(long window) {
+        return source.newestUntil < Windows.endMillis(window) ? source.newestUntil : 0;
     }
 
     private long shortMillis(long window) {

@@ -68,22 +68,33 @@ public record WaitingRule(List<Run> runs, Trouble trouble) {
         for (long window = first; window <= last; window++) {
             long start = window * SECOND, end = start + SECOND;
             time = Math.max(time, end);
-            for (Run run : runs) {
-                if (run.isMissingFrom(window)) time = Math.max(time, leaseEnd(run, end));
+            for (Run run : runs)
                 for (Batch batch : run.batches)
                     if (batch.from < end && batch.until >= start) time = Math.max(time, batch.savedAt);
+            for (long before = 0; before < time; ) {
+                before = time;
+                for (Run run : runs) if (run.isMissingFrom(window)) time = Math.max(time, leaseEnd(run, end, before));
             }
             times.put(window, time);
         }
         return times;
     }
 
-    private long leaseEnd(Run run, long windowEnd) {
-        long due = run.until() + run.span,
-                owedSince = Math.max(run.grace > SECOND ? run.until() + run.grace : due, lastAtWork(run));
+    /** @param heldUntil trouble that begins while the window waits for others counts too */
+    private long leaseEnd(Run run, long windowEnd, long heldUntil) {
+        long reached = runs.stream()
+                .filter(each -> each.source.equals(run.source))
+                .flatMap(each -> each.batches.stream())
+                .mapToLong(Batch::until)
+                .filter(until -> until < windowEnd)
+                .max()
+                .orElse(run.until());
+        long due = reached + run.span,
+                owedSince = Math.max(run.grace > SECOND ? reached + run.grace : due, lastAtWork(run));
         long start = Math.max(Math.max(windowEnd, due - run.grace / 2), lastAtWork(run));
         long end = Math.max(Math.max(start + run.lease(), due + HEADS_UP), mostAreHeardAfter(owedSince));
-        boolean isTroubled = trouble.from <= end && trouble.until + run.failoverGrace >= run.until();
+        boolean isTroubled =
+                trouble.from <= Math.max(end, heldUntil) && trouble.until + run.failoverGrace >= run.until();
         if (!isTroubled) return end;
         return Math.max(
                 end, Math.max(start, mostAreHeardAfter(trouble.until)) + Math.max(run.lease(), run.failoverGrace));
