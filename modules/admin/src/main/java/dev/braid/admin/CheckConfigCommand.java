@@ -56,7 +56,7 @@ public final class CheckConfigCommand implements Tool {
         checkSites(catalog);
         AlertmanagerSettings alerts = file.live().alertmanager();
         for (String name : alerts == null ? List.<String>of() : alerts.queries())
-            if (catalog.queries().stream().noneMatch(query -> query.name().equals(name)))
+            if (catalog.queries().stream().noneMatch(query -> query.name().equalsIgnoreCase(name)))
                 doubts.add("alertmanager names the query " + name + ", which no script declares");
         Screen.print("%s is usable: %s at %s in %s, %s and %s."
                 .formatted(

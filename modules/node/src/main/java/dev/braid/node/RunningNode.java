@@ -1,6 +1,8 @@
 package dev.braid.node;
 
 import dev.braid.api.Api;
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
@@ -175,7 +177,14 @@ public final class RunningNode implements AutoCloseable {
         if (postgres != null)
             postgres.serve(loop.heap(), gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
-        var sender = new Alerts(loop, loop::execute, member.results(), metrics);
+        var sender = new Alerts(
+                loop,
+                loop::execute,
+                member.results(),
+                () -> member.control().catalog() instanceof Catalog catalog
+                        ? catalog.queries().stream().map(Query::name).toList()
+                        : List.of(),
+                metrics);
         alerts = sender;
         sender.use(cluster.live().alertmanager());
         if (cluster.file() instanceof Path file)

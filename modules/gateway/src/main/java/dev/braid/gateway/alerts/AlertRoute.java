@@ -6,6 +6,7 @@ import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,11 @@ final class AlertRoute implements WindowSubscriber {
 
     @Override
     public void status(boolean stale, List<String> waitingFor) {
-        thread.execute(() -> alerts.status(stale, waitingFor));
+        long lateness = Objects.requireNonNull(followed).latenessWindows(next);
+        thread.execute(() -> {
+            alerts.awaits(lateness);
+            alerts.status(stale, waitingFor);
+        });
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the rows of some queries to Alertmanager, for as long as this node has their results. */
@@ -28,6 +29,7 @@ public final class Alerts {
     private final Loop loop;
     private final Executor onLoop;
     private final Results results;
+    private final Supplier<List<String>> queryNames;
     private final Metrics metrics;
     private final WindowSubscriptions subscriptions;
     private final Executor thread;
@@ -37,20 +39,29 @@ public final class Alerts {
     private List<Target> targets = List.of();
     private Loop.Timer nextLook = () -> {};
 
-    public Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics) {
+    /** @param queryNames gives those of the catalog's versions, oldest first */
+    public Alerts(Loop loop, Executor onLoop, Results results, Supplier<List<String>> queryNames, Metrics metrics) {
         this(
                 loop,
                 onLoop,
                 results,
+                queryNames,
                 metrics,
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().daemon().name("alerts").factory()));
     }
 
-    Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, Executor thread) {
+    Alerts(
+            Loop loop,
+            Executor onLoop,
+            Results results,
+            Supplier<List<String>> queryNames,
+            Metrics metrics,
+            Executor thread) {
         this.loop = loop;
         this.onLoop = onLoop;
         this.results = results;
+        this.queryNames = queryNames;
         this.metrics = metrics;
         room = loop.heap().room(HeapUse.ALERTS);
         this.thread = thread;
@@ -97,7 +108,8 @@ public final class Alerts {
 
     private Target open(HttpClient http, AlertmanagerSettings.Receiver receiver) {
         var client = new AlertmanagerClient(loop, onLoop, http, receiver);
-        client.watch(() -> inUse != null && inUse.queries().stream().anyMatch(query -> results.feed(query) != null));
+        client.watch(() -> inUse != null
+                && inUse.queries().stream().map(this::spelling).anyMatch(query -> results.feed(query) != null));
         return new Target(client, new AlertBudget(room, () -> sharers), new TreeMap<>());
     }
 
@@ -123,12 +135,21 @@ public final class Alerts {
         return new AlertRoute(alerts, thread, onLoop);
     }
 
+    /** As in SQL, the case of a name doesn't matter. */
+    private String spelling(String named) {
+        return queryNames.get().reversed().stream()
+                .filter(named::equalsIgnoreCase)
+                .findFirst()
+                .orElse(named);
+    }
+
     private void follow() {
         nextLook.cancel();
         for (Target target : targets)
-            target.routes()
-                    .forEach((query, route) ->
-                            route.follow(subscriptions, results.ready(query) ? results.feed(query) : null));
+            target.routes().forEach((named, route) -> {
+                String query = spelling(named);
+                route.follow(subscriptions, results.ready(query) ? results.feed(query) : null);
+            });
         if (!targets.isEmpty()) nextLook = loop.schedule(LOOK_AGAIN_NANOS, this::follow);
     }
 }

@@ -72,7 +72,11 @@ final class FiringAlerts implements WindowSubscriber {
         AlertRow row;
         final String tenant;
         final long startsMillis;
+
+        /** When its newest row was due, by {@link #latenessWindows}. During a pause for more lateness that is yet to come. */
         long seenMillis;
+
+        long latenessWindows;
         long renewAtSteadyMillis = Long.MIN_VALUE;
         long leaseEndsSteadyMillis = Long.MIN_VALUE;
         long seenWhenSentMillis;
@@ -111,6 +115,7 @@ final class FiringAlerts implements WindowSubscriber {
     private long nextWindow = Long.MIN_VALUE;
     private long inheritUntilSteadyMillis = Long.MIN_VALUE;
     private long askAtSteadyMillis = Long.MIN_VALUE;
+    private long awaitedLateness;
     private boolean stale;
     private boolean posting;
     private long newestEndMillis;
@@ -148,6 +153,7 @@ final class FiringAlerts implements WindowSubscriber {
     @Override
     public void window(ResultWindow window, boolean late) {
         newestEndMillis = Windows.endMillis(window.window() + window.latenessWindows());
+        awaitedLateness = window.latenessWindows();
         clock.hasPassed(newestEndMillis);
         long lost = window.moreRows();
         if (window.tenants() instanceof TenantLayout layout)
@@ -186,8 +192,24 @@ final class FiringAlerts implements WindowSubscriber {
             known.muted = false;
             known.inherited = inherited;
             known.seenMillis = Math.max(known.seenMillis, newestEndMillis);
+            known.latenessWindows = window.latenessWindows();
         }
         return lost;
+    }
+
+    /** Says what lateness the next window is allowed. */
+    void awaits(long latenessWindows) {
+        awaitedLateness = latenessWindows;
+    }
+
+    /** Results pause, without being stale, when a replacement allows more lateness. Rows don't age meanwhile. */
+    private void allowForPause(Firing alert, long now, long steady) {
+        long pauseMillis = Windows.LENGTH_MILLIS * (awaitedLateness - alert.latenessWindows);
+        if (pauseMillis < 0) alert.seenMillis = Math.min(alert.seenMillis, now);
+        else if (pauseMillis > 0 && !alert.muted && (alert.isLeased(steady) || isRecent(alert.seenMillis, now)))
+            alert.seenMillis += pauseMillis;
+        else return;
+        alert.latenessWindows = awaitedLateness;
     }
 
     @Override
@@ -201,6 +223,7 @@ final class FiringAlerts implements WindowSubscriber {
         long now = clock.millis();
         long steady = clock.steadyMillis();
         if (posting) return;
+        for (Firing each : firing.values()) allowForPause(each, now, steady);
         // An alert keeps its place for as long as it fires.
         forget(each -> !isRecent(each.seenMillis, now)
                 && !each.isLeased(steady)
@@ -224,6 +247,8 @@ final class FiringAlerts implements WindowSubscriber {
     @Override
     public void end(String reason, long oldestKept) {
         stale = false;
+        long now = clock.millis();
+        for (Firing each : firing.values()) each.seenMillis = Math.min(each.seenMillis, now);
     }
 
     private void forget(Predicate<Firing> over) {
@@ -254,7 +279,7 @@ final class FiringAlerts implements WindowSubscriber {
 
     /** A row that is read again after a restart must not prolong its alert. */
     private long leaseEnd(Firing alert, long now, long steady) {
-        long end = Math.max(now + LEASE_MILLIS, alert.seenMillis + LEAST_LEASE_MILLIS);
+        long end = Math.max(now + LEASE_MILLIS, Math.min(alert.seenMillis, now) + LEAST_LEASE_MILLIS);
         if (isHeld(alert, now, steady)) return end;
         return alert.hasNewRow()
                 ? Math.min(end, alert.seenMillis + LONGEST_LEASE_MILLIS)
@@ -280,7 +305,8 @@ final class FiringAlerts implements WindowSubscriber {
     }
 
     private void post(List<Firing> due, long now, long steady) {
-        long[] seen = due.stream().mapToLong(each -> each.seenMillis).toArray();
+        long[] seen =
+                due.stream().mapToLong(each -> Math.min(each.seenMillis, now)).toArray();
         List<Alert.Lease> leases = due.stream()
                 .map(each -> new Alert.Lease(Alert.of(query, each.row), each.startsMillis, leaseEnd(each, now, steady)))
                 .toList();

@@ -128,6 +128,45 @@ class AlertsTest implements Results {
     }
 
     @Test
+    void aQueryMayBeNamedInAnotherCase() throws Exception {
+        start();
+        use("Trouble");
+        window("ocean");
+        quiet(3);
+        assertThat(firing()).containsExactly("ocean");
+    }
+
+    @Test
+    void aPauseForMoreLatenessDoesNotAgeAnAlert() throws Exception {
+        start();
+        window("ocean");
+        quiet(10);
+        feed.allowLateness(900);
+        for (int second = 0; second < 900; second++) {
+            if (second == 300) alerts.use(null);
+            if (second == 310) start();
+            pass(1);
+            assertThat(firing()).as("after %d s", second).containsExactly("ocean");
+        }
+        quiet(55);
+        assertThat(firing()).containsExactly("ocean");
+        quiet(12);
+        assertThat(firing()).isEmpty();
+    }
+
+    @Test
+    void norDoesItOutlastItsQuery() throws Exception {
+        start();
+        window("ocean");
+        feed.allowLateness(900);
+        pass(100);
+        assertThat(firing()).containsExactly("ocean");
+        feed.end("it was dropped");
+        pass(80);
+        assertThat(firing()).isEmpty();
+    }
+
+    @Test
     void theWarningEndsWithTheOutageThoughNothingFires() throws Exception {
         status = 503;
         start();
@@ -140,7 +179,13 @@ class AlertsTest implements Results {
     }
 
     private void start() {
-        alerts = new Alerts(platform.loop(), forLoop::add, this, platform.metrics(), Runnable::run);
+        alerts = new Alerts(
+                platform.loop(),
+                forLoop::add,
+                this,
+                () -> List.of("TROUBLE", "trouble"),
+                platform.metrics(),
+                Runnable::run);
         use("trouble");
     }
 

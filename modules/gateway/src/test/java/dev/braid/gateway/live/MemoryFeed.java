@@ -1,5 +1,6 @@
 package dev.braid.gateway.live;
 
+import dev.braid.frame.Schema;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
@@ -17,6 +18,7 @@ public final class MemoryFeed implements ResultSeries {
     private final List<Runnable> listeners = new ArrayList<>();
     private long next;
     private String ended;
+    private long lateness;
     long readNanos;
     int reads;
 
@@ -26,8 +28,29 @@ public final class MemoryFeed implements ResultSeries {
     }
 
     public void add(String rows) {
-        windows.put(next, new ResultWindow(next++, 0, List.of(), rows.getBytes(StandardCharsets.UTF_8)));
+        windows.put(
+                next,
+                new ResultWindow(
+                        next++,
+                        0,
+                        List.of(),
+                        rows.getBytes(StandardCharsets.UTF_8),
+                        0,
+                        false,
+                        lateness,
+                        null,
+                        Schema.of()));
         listeners.forEach(Runnable::run);
+    }
+
+    /** From the next window on. */
+    public void allowLateness(long windows) {
+        lateness = windows;
+    }
+
+    @Override
+    public long latenessWindows(long window) {
+        return windows.containsKey(window) ? windows.get(window).latenessWindows() : lateness;
     }
 
     void forgetBefore(long window) {
