@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +103,16 @@ final class ChangeStatement {
             if (length > Questions.MOST_SQL_BYTES)
                 throw new Unanswered(Cause.TOO_COSTLY, "the statement is too long with its values");
         }
-        if (word(0).equals("delete")) return new Change(table, "", join(text, 0, words.size()), null);
+        if (word(0).equals("delete")) {
+            List<String> besidesValues = IntStream.range(0, words.size())
+                    .mapToObj(
+                            at -> text.get(at).equals(tokens.get(at)) && ClientStatement.textOf(tokens.get(at)) == null
+                                    ? word(at)
+                                    : "")
+                    .toList();
+            new DeleteCondition(besidesValues, this::columnAt).check();
+            return new Change(table, "", join(text, 0, words.size()), null);
+        }
         long rows = countRows(text);
         return new Change(table, join(text, 0, valuesAt + 1), join(text, valuesAt + 1, words.size()), rows);
     }
