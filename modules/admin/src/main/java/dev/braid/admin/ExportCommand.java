@@ -81,25 +81,18 @@ public final class ExportCommand implements Tool {
         int status = cluster.seekCurrentCatalog();
         JsonNode definition = cluster.get("streams/" + Connection.escape(stream));
         var filter = new ExportFilter(definition, only);
-        List<SiteExport> sites = sites(filter);
+        var heading = new ExportHeading(definition, filter, first, last);
+        List<SiteExport> sites = sites(filter, heading);
         // Hidden, since `braid run` reads all other files of a directory.
         Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
         partial.toFile().deleteOnExit();
         var progress = new Progress("Exported", sites.size() * (last - first + 1));
         long rows;
         try (OutputStream out = Files.newOutputStream(partial)) {
-            rows = copy(
-                    sites,
-                    new SiteExport.Job(
-                            stream,
-                            schemaOf(definition),
-                            definition.path("left_out"),
-                            definition.path("latest_from"),
-                            first,
-                            last,
-                            file.toString().endsWith(".gz"),
-                            out,
-                            progress));
+            var job = new SiteExport.Job(
+                    stream, schemaOf(definition), first, last, file.toString().endsWith(".gz"), out, progress);
+            out.write(heading.bytes(job));
+            rows = copy(sites, job);
         }
         sync(partial);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
@@ -143,17 +136,18 @@ public final class ExportCommand implements Tool {
         }
     }
 
-    private List<SiteExport> sites(ExportFilter filter) throws IOException {
+    private List<SiteExport> sites(ExportFilter filter, ExportHeading heading) throws IOException {
         JsonNode all = cluster.catalog().path("sites");
         for (String name : withoutSites)
             if (all.valueStream().noneMatch(site -> site.path("name").asText().equals(name)))
                 throw new MalformedException("--without-site: no site is named " + name);
         var exports = new ArrayList<SiteExport>();
-        for (JsonNode site : all)
-            if (texts(site.path("streams")).contains(stream)
-                    && filter.admitsSite(site)
-                    && !withoutSites.contains(site.path("name").asText()))
-                exports.add(new SiteExport(site, cluster.clientFor(ingestAddresses(site, all)), filter));
+        for (JsonNode site : all) {
+            if (!texts(site.path("streams")).contains(stream) || !filter.admitsSite(site)) continue;
+            boolean isLacking = withoutSites.contains(site.path("name").asText());
+            heading.add(site, isLacking);
+            if (!isLacking) exports.add(new SiteExport(site, cluster.clientFor(ingestAddresses(site, all)), filter));
+        }
         if (exports.isEmpty()) throw new MalformedException("no site that passes the filters ingests " + stream);
         return exports;
     }

@@ -9,12 +9,16 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** The conditions of {@code braid export --only}. */
 final class ExportFilter {
     private final Map<String, Predicate<JsonNode>> ofColumns = new LinkedHashMap<>();
     private final Map<String, Predicate<JsonNode>> ofOrigin = new LinkedHashMap<>();
+    private final Map<String, SortedSet<String>> columnValues = new TreeMap<>();
 
     /** The stream is as the control API describes it. */
     ExportFilter(JsonNode stream, List<String> conditions) {
@@ -30,6 +34,8 @@ final class ExportFilter {
                         "--only takes COLUMN=VALUE, and the columns are " + String.join(", ", types.keySet()));
             (StreamDefinition.IMPLICIT_COLUMNS.contains(parts[0]) ? ofOrigin : ofColumns)
                     .merge(parts[0], test(type, parts[1]), Predicate::or);
+            if (ofColumns.containsKey(parts[0]))
+                columnValues.computeIfAbsent(parts[0], _ -> new TreeSet<>()).add(parts[1]);
         }
     }
 
@@ -51,6 +57,11 @@ final class ExportFilter {
         } catch (NumberFormatException _) {
             throw new MalformedException("--only: " + text + " is not a number");
         }
+    }
+
+    /** For each column that is filtered, its values as they were given. */
+    Map<String, SortedSet<String>> columnValues() {
+        return columnValues;
     }
 
     boolean admitsSite(JsonNode site) {

@@ -42,13 +42,16 @@ final class SiteExport {
     record Job(
             String stream,
             Schema schema,
-            JsonNode leftOut,
-            JsonNode latestFrom,
             long first,
             long last,
             boolean compressed,
             OutputStream out,
-            Progress progress) {}
+            Progress progress) {
+        /** Compressed pieces, one after the other, are one gzip file. */
+        OutputStream packing(OutputStream piece) throws IOException {
+            return new BufferedOutputStream(compressed ? new GZIPOutputStream(piece) : piece);
+        }
+    }
 
     private final String name;
     private final String region;
@@ -86,9 +89,7 @@ final class SiteExport {
                 .formatted(Connection.escape(job.stream()), Connection.escape(name), first, last);
         try {
             return nodes.download(path, batches -> {
-                OutputStream file = Files.newOutputStream(piece);
-                // Compressed pieces, one after the other, are one gzip file.
-                try (var out = new BufferedOutputStream(job.compressed() ? new GZIPOutputStream(file) : file)) {
+                try (OutputStream out = job.packing(Files.newOutputStream(piece))) {
                     return write(job, batches, first, last, out);
                 }
             });
@@ -101,10 +102,6 @@ final class SiteExport {
     }
 
     private long write(Job job, InputStream batches, long first, long last, OutputStream out) throws IOException {
-        ArrayNode leftOut = spansLeftOut(job);
-        if (first == job.first() && !leftOut.isEmpty()) write(emptyBatch(first).set("left_out", leftOut), out);
-
-        ObjectNode notes = wholeTables(job);
         var parser = new BatchParser(job.schema());
         long rows = 0;
         try (MappingIterator<ObjectNode> lines =
@@ -121,8 +118,7 @@ final class SiteExport {
                 Digest identity = RowOrder.identity(
                         parser.json(whole, 0, whole.length, -1).batch(), job.schema());
                 for (ObjectNode part : parts) {
-                    write(part.put("part_of", identity.toString()).setAll(notes), out);
-                    notes.removeAll();
+                    write(part.put("part_of", identity.toString()), out);
                     rows += part.path("rows").size();
                 }
             }
@@ -133,28 +129,6 @@ final class SiteExport {
     private void write(ObjectNode batch, OutputStream out) throws IOException {
         out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
         out.write('\n');
-    }
-
-    /** For a piece's first line: the queries whose LATEST tables have nothing from before the span. */
-    private static ObjectNode wholeTables(Job job) {
-        ObjectNode notes = JSON.createObjectNode();
-        job.latestFrom().forEachEntry((query, from) -> {
-            if (from.asLong() >= job.first())
-                notes.withObjectProperty("latest_from").set(query, from);
-        });
-        return notes;
-    }
-
-    /** Carries what must be said of a site even if it has no rows. */
-    private static ObjectNode emptyBatch(long window) {
-        ObjectNode batch = JSON.createObjectNode()
-                .put("source", "braid export")
-                .put("from", Windows.startMillis(window))
-                .put("until", Windows.startMillis(window))
-                .put("last", true);
-        batch.putArray("rows");
-        batch.putArray("late_windows");
-        return batch;
     }
 
     /**
@@ -173,21 +147,6 @@ final class SiteExport {
         }
         parts.removeIf(part -> part.path("rows").isEmpty());
         return parts;
-    }
-
-    /** The job's windows that each query gave without this site. */
-    private ArrayNode spansLeftOut(Job job) {
-        ArrayNode spans = JSON.createArrayNode();
-        for (JsonNode version : job.leftOut()) {
-            long from = Math.max(job.first(), version.path("first_window").asLong());
-            long to = Math.min(job.last(), version.path("end_window").asLong(Long.MAX_VALUE) - 1);
-            if (from <= to && version.path("sites").valueStream().anyMatch(site -> name.equals(site.asText())))
-                spans.addObject()
-                        .put("query", version.path("query").asText())
-                        .put("from", from)
-                        .put("to", to);
-        }
-        return spans;
     }
 
     /** Numbers become decimals, which keep every digit, except for the negative zero, which only a double has. */

@@ -27,13 +27,15 @@ import picocli.CommandLine;
 class ExportCommandTest {
     private static final String STREAM = """
             {"columns": [{"name": "ts", "type": "TIMESTAMP"}, {"name": "d", "type": "DOUBLE"}, {"name": "b", "type": "BOOLEAN"}],
-             "latest_from": {"older": 99, "whole": 100},
+             "latest_from": {"older": 99, "whole": 100}, "newest_latest_from": {"older": 101, "whole": 100},
              "left_out": [{"query": "q", "sites": ["ams"], "first_window": 90, "end_window": 101},
                           {"query": "open", "sites": ["ams", "fra"], "first_window": 101, "end_window": null},
                           {"query": "earlier", "sites": ["ams"], "first_window": 90, "end_window": 100},
                           {"query": "elsewhere", "sites": ["fra"], "first_window": 90, "end_window": null}]}""";
     private static final String CATALOG = """
-            {"sites": [{"name": "ams", "region": "eu", "streams": ["s"], "ingest": [["n"]], "nodes": [{"name": "n", "http": "%s"}]}]}""";
+            {"sites": [{"name": "ams", "region": "eu", "streams": ["s"], "ingest": [["n"]], "nodes": [{"name": "n", "http": "%s"}]}%s]}""";
+    private static final String LOST_SITE = """
+            , {"name": "fra", "region": "eu", "streams": ["s"], "ingest": [[]], "nodes": []}""";
     private static final String BATCH = """
             {"source":"p","from":100000,"until":101000,"rows":[{"ts":100000,"d":-0.0,"b":true}],"late_windows":[]}""";
 
@@ -44,6 +46,7 @@ class ExportCommandTest {
     private HttpServer node;
     private volatile boolean hearsPlacer = true;
     private volatile String batches = BATCH;
+    private volatile String otherSites = "";
     private int status;
 
     @BeforeEach
@@ -53,8 +56,9 @@ class ExportCommandTest {
         node.createContext("/", exchange -> {
             String path = exchange.getRequestURI().getPath();
             shownMeanwhile.addAll(List.of(directory.toFile().list((_, name) -> !name.startsWith("."))));
-            String answer =
-                    path.endsWith("batches") ? batches : path.endsWith("/s") ? STREAM : CATALOG.formatted(address);
+            String answer = path.endsWith("batches")
+                    ? batches
+                    : path.endsWith("/s") ? STREAM : CATALOG.formatted(address, otherSites);
             if (path.endsWith("status")) answer = "{\"from_placer\": " + hearsPlacer + "}";
             // Its table trio is down.
             boolean readsTables = path.endsWith("catalog")
@@ -86,8 +90,23 @@ class ExportCommandTest {
     }
 
     @Test
-    void theFileSaysWhichQueriesTablesItCanFill() throws Exception {
-        assertThat(export("--only=site=ams")).contains("\"latest_from\":{\"whole\":100}");
+    void aFileWithNoRowsSaysItsSpanAndWhereEachQuerysTablesBegan() throws Exception {
+        batches = "\n";
+        assertThat(export("--only=d=7"))
+                .contains(
+                        "\"span\":{\"from\":100,\"to\":102}",
+                        "\"only\":{\"d\":[\"7\"]}",
+                        "\"latest_from\":{\"older\":99,\"whole\":100}",
+                        "\"newest_latest_from\":{\"older\":101,\"whole\":100}");
+    }
+
+    @Test
+    void aSiteThatItDoesWithoutIsNamedWithTheQueriesThatLeftItOut() throws Exception {
+        otherSites = LOST_SITE;
+        assertThat(export("--without-site=fra").lines().filter(line -> line.contains("without_site")))
+                .singleElement()
+                .asString()
+                .contains("\"site\":\"fra\"", "{\"query\":\"elsewhere\",\"from\":100,\"to\":102}");
     }
 
     @Test
@@ -130,14 +149,14 @@ class ExportCommandTest {
 
     @Test
     void aTruthValueIsReadInAnyCaseOrRefused() throws Exception {
-        assertThat(export("--only=b=TRUE")).isNotEmpty();
+        assertThat(export("--only=b=TRUE")).contains("\"b\":true");
         assertThatThrownBy(() -> export("--only=b=maybe")).hasMessageContaining("maybe");
     }
 
     @Test
     void aCatalogThatMayLackASuspensionIsNotTrustedInSilence() throws Exception {
         hearsPlacer = false;
-        assertThat(export("--only=site=ams")).isNotEmpty();
+        assertThat(export("--only=site=ams")).contains("\"b\":true");
         assertThat(status).isOne();
     }
 

@@ -56,14 +56,20 @@ final class CatalogPages {
         ObjectNode page = describe(stream);
         ArrayNode spans = page.putArray("left_out");
         var latestFrom = new TreeMap<String, Long>();
+        var newestLatestFrom = new TreeMap<String, Long>();
         var lineages = new HashSet<Long>();
         for (Query query : context.state().catalog().queries()) {
             if (query.isRegionalFeed()
                     || query.plan().stages().stream()
                             .noneMatch(stage -> stream.name().equals(stage.stream()))) continue;
-            for (TableUse use : query.tables())
-                if (!use.table().isKeyed() && !use.table().isOfPanes())
-                    latestFrom.merge(query.name(), use.table().inputFromWindow(), Math::min);
+            for (TableUse use : query.tables()) {
+                // Panes forget, unless a LATEST keeps their sums.
+                if (use.table().isKeyed()
+                        || (use.table().isOfPanes()
+                                && use.in(query.plan()).fills().isEmpty())) continue;
+                latestFrom.merge(query.name(), use.table().inputFromWindow(), Math::min);
+                newestLatestFrom.merge(query.name(), use.table().firstWindow(), Math::max);
+            }
             var absences = new ArrayList<>(LeftOutSpan.of(query));
             if (lineages.add(query.lineage().firstVersion()))
                 absences.addAll(0, context.state().catalog().pastAbsencesOf(query));
@@ -75,6 +81,7 @@ final class CatalogPages {
             }
         }
         latestFrom.forEach(page.putObject("latest_from")::put);
+        newestLatestFrom.forEach(page.putObject("newest_latest_from")::put);
         call.answer(page);
     }
 

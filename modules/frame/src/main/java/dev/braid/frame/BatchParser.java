@@ -80,15 +80,17 @@ public final class BatchParser {
         // An export's line has the columns that its stream has gained since, and spells out each in over four bytes.
         allowValues(Math.max(MAX_VALUES, length / 4));
         var sieve = new RowSieve();
-        BatchHeader header =
-                read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
-        if (header.isOneOff()) cover(header, nowMillis);
+        byte[] text = length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length);
+        BatchHeader header = read(text, sieve);
+        boolean isOneOff = header.isOneOff();
+        if (isOneOff) cover(header, nowMillis);
         Rows good = goodRows(header, sieve);
-        return parsed(
-                header,
-                notes.toBatch(header.head(header.exportedMark(), null), good, null, Integer.MAX_VALUE),
-                null,
-                sieve);
+        // As at a node, fields that are no columns tell one-offs apart.
+        OneOff mark = isOneOff && notes.hasLaterFields && header.oneOffId == null
+                ? new OneOff(OneOff.Timing.GIVEN, RequestDigest.ofRows(text))
+                : header.exportedMark();
+        Batch batch = notes.toBatch(header.head(mark, null), good, null, Integer.MAX_VALUE);
+        return parsed(header, batch.with(new Batch.Kin(List.of(), header.savedAs, 0, false)), null, sieve);
     }
 
     /**

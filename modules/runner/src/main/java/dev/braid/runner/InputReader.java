@@ -47,6 +47,7 @@ final class InputReader {
         if (file.isStandardInput()) read("standard input", System.in);
         for (Path part : file.parts()) read(part.toString(), reporting(Files.newInputStream(part), progress));
         rows.flush();
+        timeline.coverage.endFile(file.stream());
     }
 
     private static InputStream reporting(InputStream stream, Progress progress) {
@@ -68,12 +69,13 @@ final class InputReader {
             if (binary) readBinary(name, bytes.readNBytes(MOST_BINARY_BYTES + 1));
             else TextInput.read(name, bytes, this::readText, rows);
         }
+        timeline.coverage.endFile(file.stream());
     }
 
     private void readBinary(String name, byte[] bytes) {
         try {
             if (bytes.length > MOST_BINARY_BYTES) throw new MalformedException("a batch may have at most 16 MiB");
-            add(batches.binary(bytes), ExportNotes.NONE);
+            add(batches.binary(bytes), ExportNotes.NONE, false);
         } catch (MalformedException e) {
             throw new MalformedException(name + ": " + e.getMessage());
         }
@@ -98,15 +100,18 @@ final class InputReader {
         BatchTexts.read(text, line -> {
             byte[] bytes = line.getBytes(StandardCharsets.UTF_8);
             // There is no present here to give a row without a time, so it gets one that is refused.
-            add(batches.json(bytes, 0, bytes.length, -1), ExportNotes.of(line));
+            add(
+                    batches.json(bytes, 0, bytes.length, -1),
+                    ExportNotes.of(line),
+                    line.lastIndexOf("\"late_windows\"") >= 0);
         });
     }
 
-    private void add(ParsedBatch parsed, ExportNotes notes) {
+    private void add(ParsedBatch parsed, ExportNotes notes, boolean isExported) {
         if (!parsed.rejected().isEmpty()) {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed, notes);
+        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed, notes, isExported);
     }
 }

@@ -31,7 +31,10 @@ final class QueryRun {
     private final Timeline timeline;
     private final LeftOutSites leftOut;
     private final boolean clusterLimits;
-    private final long first;
+    private final Scripts scripts;
+    private final Shortfall shortfall;
+    private final long last;
+    private long first;
 
     /** By the sites that each leaves out. A window that leaves a site out has none of its history either, and later ones have all of it again. */
     private final Map<List<String>, ReferenceRun> variants = new LinkedHashMap<>();
@@ -51,14 +54,21 @@ final class QueryRun {
         this.timeline = timeline;
         this.leftOut = leftOut;
         this.clusterLimits = clusterLimits;
-        this.first = first;
+        this.scripts = scripts;
+        this.last = last;
         plan = scripts.query(name);
+        shortfall = new Shortfall(name, plan, timeline.coverage, first);
+        beginAt(first);
+    }
+
+    private void beginAt(long window) {
+        first = window;
+        variants.clear();
         for (List<String> sites : leftOut.within(name, first, last)) {
             ReferenceRun run = clusterLimits
                     ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
                     : new ReferenceRun(plan, timeline.regions(), first);
             scripts.fillTables(run);
-            if (timeline.latestFrom(name) < first) run.lackOlderRowsOfTables();
             variants.put(sites, run);
         }
     }
@@ -70,6 +80,7 @@ final class QueryRun {
     }
 
     Given next(long window, FunctionCaller functions) {
+        if (window == shortfall.start() && window > first) beginAt(window);
         var results = new ArrayList<ReferenceRun.Input>();
         ResultMarks inherited = ResultMarks.NONE;
         for (Input input : inputs) {
@@ -89,7 +100,11 @@ final class QueryRun {
                     Stream.concat(rows.stream().filter(input -> !without.contains(input.site())), results.stream())
                             .toList());
             if (without.equals(leftOut.of(name, window)))
-                newest = new Given(result, new ResultMarks(run.isPartial(window), without).and(inherited));
+                newest = new Given(
+                        result,
+                        new ResultMarks(run.isPartial(window), without)
+                                .and(shortfall.of(window, without))
+                                .and(inherited));
         }
         return Objects.requireNonNull(newest);
     }

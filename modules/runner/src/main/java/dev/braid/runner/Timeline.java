@@ -7,6 +7,8 @@ import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.RowOrder;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.runner.SavedBatches.Part;
+import dev.braid.runner.SavedBatches.Whole;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
@@ -30,31 +32,20 @@ final class Timeline {
     /** One stream at one site. */
     record Feed(String stream, String region, String site) {}
 
-    private record Seen(Feed feed, Digest batch) {}
-
-    /** What the lines of one batch have said so far. An export from before its arrival can't tell that. */
-    private static final class Whole {
-        final List<Part> parts = new ArrayList<>(1);
-        long arrived = Long.MAX_VALUE;
-    }
-
-    private record Part(Feed feed, Batch batch, List<Long> lateWindows, Whole whole) {}
-
     /** What the lists and maps around a batch take, roughly. */
     private static final int OVERHEAD_BYTES = 300;
 
     final LeftOutSites leftOut = new LeftOutSites();
+    final Coverage coverage = new Coverage();
 
     private final NavigableSet<Long> windows = new TreeSet<>();
     private final Map<Long, List<Part>> byWindow = new HashMap<>();
     private final SortedMap<Long, List<Whole>> byArrival = new TreeMap<>();
-    private final Map<Seen, Whole> wholes = new HashMap<>();
+    private final SavedBatches saved = new SavedBatches();
     private final Map<String, String> regionBySite = new HashMap<>();
-    private final Map<String, Long> latestFrom = new HashMap<>();
     private final long from;
     private final long to;
     private final boolean countsLate;
-    private boolean isExport;
     private long bytesLeft = Runtime.getRuntime().maxMemory() / 2;
 
     /** Keeps only what counts in the windows {@code from} to {@code to}. */
@@ -67,27 +58,36 @@ final class Timeline {
     /**
      * A batch as a source sent it, or a part that an export cut from one. Its rows count once, however often and in whatever
      * order and parts they come.
+     *
+     * @param isExported whether the line is from {@code braid export} or from a node's own export
      */
-    void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes) {
+    void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes, boolean isExported) {
         leftOut.note(notes, feed.site());
-        isExport |= parsed.partOf() != null;
-        if (notes.latestFrom() != null) latestFrom.putAll(notes.latestFrom());
-        for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, notes, batch);
+        coverage.note(feed, schema, notes, parsed.partOf() != null);
+        if (notes.span() instanceof ExportNotes.Span span) cover(span.from(), span.to());
+        for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, notes, batch, isExported);
     }
 
-    private void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes, Batch batch) {
+    private void addOnce(
+            Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes, Batch batch, boolean isExported) {
+        if (!notes.beforeSpan()) cover(batch);
         boolean arrivesInSpan =
                 notes.arrived() instanceof Long arrived && arrived >= from && Windows.of(batch.from()) <= to;
-        if (!overlaps(batch) && !arrivesInSpan) return;
-        if (!notes.beforeSpan()) cover(batch);
+        if (batch.until() <= batch.from() || (!overlaps(batch) && !arrivesInSpan)) return;
 
-        Digest identity = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
-        Whole whole = wholes.computeIfAbsent(new Seen(feed, identity), _ -> new Whole());
-        if (notes.arrived() instanceof Long arrived && whole.arrived == Long.MAX_VALUE) {
-            whole.arrived = arrived;
-            byArrival.computeIfAbsent(arrived, _ -> new ArrayList<>()).add(whole);
+        Digest content = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
+        Whole whole = saved.wholeOf(feed, batch, content, parsed.batch().kin().savedAs());
+        List<Whole> same =
+                isExported && batch.oneOff() == null ? saved.overlapping(feed, batch, whole) : List.of(whole);
+        var earlier = new ArrayList<Part>();
+        for (Whole each : same) {
+            earlier.addAll(each.parts);
+            if (notes.arrived() instanceof Long arrived && each.arrived == Long.MAX_VALUE) {
+                each.arrived = arrived;
+                byArrival.computeIfAbsent(arrived, _ -> new ArrayList<>()).add(each);
+            }
         }
-        if (without(batch, whole.parts, schema) instanceof Batch rest)
+        if (without(batch, earlier, schema) instanceof Batch rest)
             add(new Part(feed, rest, parsed.lateWindows(), whole));
     }
 
@@ -95,7 +95,8 @@ final class Timeline {
     private static @Nullable Batch without(Batch batch, List<Part> earlier, Schema schema) {
         var known = new Rows(schema);
         for (Part part : earlier)
-            if (part.batch.from() < batch.until() && batch.from() < part.batch.until()) part.batch.appendTo(known);
+            if (part.batch().from() < batch.until()
+                    && batch.from() < part.batch().until()) part.batch().appendTo(known);
         if (known.size() == 0) return batch;
         var texts = new HashSet<Digest>();
         for (int row = 0; row < known.size(); row++) texts.add(Digest.of(JsonRows.object(known, row)));
@@ -109,15 +110,14 @@ final class Timeline {
 
     /** Rows that came one by one. */
     void add(Feed feed, Batch batch) {
-        if (!overlaps(batch)) return;
         cover(batch);
-        add(new Part(feed, batch, List.of(), new Whole()));
+        if (overlaps(batch)) add(new Part(feed, batch, List.of(), new Whole()));
     }
 
     private void add(Part part) {
-        Feed feed = part.feed;
-        Batch batch = part.batch;
-        part.whole.parts.add(part);
+        Feed feed = part.feed();
+        Batch batch = part.batch();
+        part.whole().parts.add(part);
         // Plans finish a site's groups and joins in its region.
         String region = regionBySite.computeIfAbsent(feed.site(), _ -> feed.region());
         if (!region.equals(feed.region()))
@@ -135,23 +135,25 @@ final class Timeline {
     }
 
     private void cover(Batch batch) {
-        if (!overlaps(batch)) return;
-        windows.add(Math.max(from, Windows.of(batch.from())));
-        windows.add(Math.min(to, Windows.of(batch.until() - 1)));
+        if (batch.until() <= batch.from()) return;
+        long first = Windows.of(batch.from()), last = Windows.of(batch.until() - 1);
+        coverage.noteRows(first, last);
+        cover(first, last);
+    }
+
+    private void cover(long first, long last) {
+        if (first > to || last < from) return;
+        windows.add(Math.max(from, first));
+        windows.add(Math.min(to, last));
     }
 
     private boolean overlaps(Batch batch) {
         return batch.until() > batch.from() && Windows.of(batch.from()) <= to && Windows.of(batch.until() - 1) >= from;
     }
 
-    /** The windows in which some batch begins or ends. */
+    /** The windows in which some batch or export begins or ends. */
     NavigableSet<Long> windows() {
         return windows;
-    }
-
-    /** The first window whose rows a query's LATEST tables need. Those of a cluster may be of any age, unless its export says. */
-    long latestFrom(String query) {
-        return isExport ? Objects.requireNonNullElse(latestFrom.get(query), Long.MIN_VALUE) : Long.MAX_VALUE;
     }
 
     Set<String> regions() {
@@ -166,8 +168,10 @@ final class Timeline {
     List<ReferenceRun.Input> inputs(long window, long lateness, long first) {
         var inputs = new LinkedHashMap<Feed, ReferenceRun.Input>();
         for (Part part : byWindow.getOrDefault(window, List.of()))
-            if (countsLate || part.whole.arrived <= window + lateness || !part.lateWindows.contains(window))
-                inputs.computeIfAbsent(part.feed, Timeline::empty).batches().add(part.batch);
+            if (countsLate
+                    || part.whole().arrived <= window + lateness
+                    || !part.lateWindows().contains(window))
+                inputs.computeIfAbsent(part.feed(), Timeline::empty).batches().add(part.batch());
 
         // The cluster's tables took the earliest arrivals in windows before the run's.
         long since = window == first ? first : window + lateness;
@@ -175,9 +179,9 @@ final class Timeline {
                 .flatMap(List::stream)
                 .toList())
             for (Part part : whole.parts) {
-                LateRows uncounted = new LateRows(part.batch, part.lateWindows).before(countsLate ? first : window);
+                LateRows uncounted = new LateRows(part.batch(), part.lateWindows()).before(countsLate ? first : window);
                 if (!uncounted.windows().isEmpty())
-                    inputs.computeIfAbsent(part.feed, Timeline::empty)
+                    inputs.computeIfAbsent(part.feed(), Timeline::empty)
                             .arrivals()
                             .add(uncounted);
             }

@@ -164,7 +164,7 @@ class RunCommandTest {
 
         assertThat(run("--input", "s=" + file("export.jsonl", export)).lines())
                 .hasSize(12)
-                .allMatch(line -> line.contains("\"partial\":true") != line.contains("keyed"));
+                .allMatch(line -> line.contains("\"partial\":true"));
         String noted =
                 "s=" + file("noted.jsonl", export.replace("\"part_of", "\"latest_from\":{\"newest\":100},\"part_of"));
         assertThat(run("--input", noted, "--query", "newest"))

@@ -117,6 +117,8 @@ class SameLatestTest extends ScriptScenario {
         assertThat(ok("GET streams/measurements", "").path("latest_from"))
                 .hasToString(
                         "{\"old\":%d,\"young\":%<d}".formatted(newest("old").firstWindow()));
+        assertThat(ok("GET streams/measurements", "").path("newest_latest_from"))
+                .isEqualTo(ok("GET streams/measurements", "").path("latest_from"));
     }
 
     @Test

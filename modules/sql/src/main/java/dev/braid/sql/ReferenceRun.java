@@ -17,7 +17,6 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.ResultInput;
 import dev.braid.operators.plan.Stage;
-import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -120,14 +119,6 @@ public final class ReferenceRun {
     /** Whether a window looks back on input from before the run began. */
     public boolean isPartial(long result) {
         return result < wholeFrom;
-    }
-
-    /** For a run whose LATEST tables began before it did. Any window may then lack a key's newest row. */
-    public void lackOlderRowsOfTables() {
-        for (StageTable table : StageTable.all(plan))
-            if (!table.isOfPanes()
-                    && StageTable.sources(plan, table.stage(), table.operator()).stream()
-                            .anyMatch(source -> source.keyedTable() == null)) wholeFrom = Long.MAX_VALUE;
     }
 
     /** Before the first window, has a table take the changes from another window on. Earlier ones must come straight from sites, whose trios would have kept them.
