@@ -105,6 +105,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [one-login-mark](one-login-mark.md) | How a sign-out reaches every tab with no node to ask |
 | [neighbours](neighbours.md) | Rows from Kafka once each, and typed results in PostgreSQL |
 | [sinks-and-exports](sinks-and-exports.md) | Results to Kafka and PostgreSQL, and rows to files |
+| [what-an-export-covers](what-an-export-covers.md) | Which lines are one batch, and when a run over files says `partial` |
 
 ## The network
 

@@ -544,6 +544,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 ## The PostgreSQL port does what PostgreSQL does, or refuses
 
 - [asyncpg-sends-no-array-of-numbers](asyncpg-sends-no-array-of-numbers.md) ([script](../../checks/regressions/tables/asyncpg-sends-no-array-of-numbers.md))
+- [delete-and-select-find-different-rows](delete-and-select-find-different-rows.md)
 - [failed-statements-keep-their-delete](failed-statements-keep-their-delete.md) ([script](../../checks/regressions/tables/failed-statements-keep-their-delete.md))
 - [ordinary-driver-calls-are-refused](ordinary-driver-calls-are-refused.md) ([script](../../checks/regressions/tables/ordinary-driver-calls-are-refused.md))
 - [past-versions-block-suspension](past-versions-block-suspension.md) ([script](../../checks/regressions/placer/past-versions-block-suspension.md))
@@ -560,7 +561,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## An answer or an export equals the receipts, or is refused
 
+- [export-without-a-lost-site-forgets-that-it-was-left-out](export-without-a-lost-site-forgets-that-it-was-left-out.md) ([script](../../checks/regressions/outputs/export-without-a-lost-site-forgets-that-it-was-left-out.md))
 - [left-out-is-false-for-a-reader](left-out-is-false-for-a-reader.md) ([script](../../checks/regressions/readers/left-out-is-false-for-a-reader.md))
+- [overlapping-exports-count-twice-across-add-column](overlapping-exports-count-twice-across-add-column.md) ([script](../../checks/regressions/outputs/overlapping-exports-count-twice-across-add-column.md))
 - [packed-reader-forgets-a-left-out-site](packed-reader-forgets-a-left-out-site.md) ([script](../../checks/regressions/readers/packed-reader-forgets-a-left-out-site.md))
 - added-address-column-stays-mapped ([script](../../checks/regressions/history/added-address-column-stays-mapped.md))
 - [added-column-depends-on-earlier-questions](added-column-depends-on-earlier-questions.md) ([script](../../checks/regressions/history/added-column-depends-on-earlier-questions.md))
@@ -603,6 +606,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [paused-node-replays-abandoned-insert](paused-node-replays-abandoned-insert.md) ([script](../../checks/regressions/tables/paused-node-replays-abandoned-insert.md))
 - [probe-goes-back-to-failed-node](probe-goes-back-to-failed-node.md)
 - [quiet-agent-hangs-after-refusal](quiet-agent-hangs-after-refusal.md) ([script](../../checks/regressions/connectors/quiet-agent-hangs-after-refusal.md))
+- [quiet-export-passes-for-an-empty-table](quiet-export-passes-for-an-empty-table.md) ([script](../../checks/regressions/outputs/quiet-export-passes-for-an-empty-table.md))
 - ratio-of-sums-is-truncated ([script](../../checks/regressions/history/ratio-of-sums-is-truncated.md))
 - [refused-at-a-move-is-late](refused-at-a-move-is-late.md)
 - [remade-table-read-by-old-columns](remade-table-read-by-old-columns.md)
@@ -611,8 +615,11 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [retired-site-fails-raw-questions](retired-site-fails-raw-questions.md) ([script](../../checks/regressions/history/retired-site-fails-raw-questions.md))
 - retyped-column-breaks-history ([script](../../checks/regressions/history/retyped-column-breaks-history.md))
 - rot-in-older-parquet-is-believed ([script](../../checks/regressions/history/rot-in-older-parquet-is-believed.md))
+- [run-fills-a-table-from-before-it-began](run-fills-a-table-from-before-it-began.md) ([script](../../checks/regressions/outputs/run-fills-a-table-from-before-it-began.md))
 - [run-hides-missing-table-rows](run-hides-missing-table-rows.md) ([script](../../checks/regressions/sql/run-hides-missing-table-rows.md))
+- [run-merges-one-offs-that-differ-in-another-field](run-merges-one-offs-that-differ-in-another-field.md) ([script](../../checks/regressions/outputs/run-merges-one-offs-that-differ-in-another-field.md))
 - [run-reordered-batch](run-reordered-batch.md)
+- [run-takes-keyed-tables-for-empty](run-takes-keyed-tables-for-empty.md)
 - select-and-delete-disagree-on-addresses ([script](../../checks/regressions/history/select-and-delete-disagree-on-addresses.md))
 - [slow-export-blocks-other-exports](slow-export-blocks-other-exports.md) ([script](../../checks/regressions/saving/slow-export-blocks-other-exports.md))
 - [slow-probe-blocks-braid-export](slow-probe-blocks-braid-export.md) ([script](../../checks/regressions/saving/slow-probe-blocks-braid-export.md))
@@ -746,10 +753,12 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [alertmanager-warning-never-clears](alertmanager-warning-never-clears.md) ([script](../../checks/regressions/customers/alertmanager-warning-never-clears.md))
 - [alerts-missed-after-console-restart](alerts-missed-after-console-restart.md) ([script](../../checks/regressions/customers/alerts-missed-after-console-restart.md))
 - [alerts-missed-after-mend](alerts-missed-after-mend.md) ([script](../../checks/regressions/customers/alerts-missed-after-mend.md))
+- [alerts-need-the-scripts-case](alerts-need-the-scripts-case.md)
 - [deleted-muted-rule-alerts](deleted-muted-rule-alerts.md) ([script](../../checks/regressions/customers/deleted-muted-rule-alerts.md))
 - [edited-rule-fires-for-its-old-self](edited-rule-fires-for-its-old-self.md) ([script](../../checks/regressions/customers/edited-rule-fires-for-its-old-self.md))
 - [known-n86-restart-resolves-stale-alerts](known-n86-restart-resolves-stale-alerts.md)
 - [minutely-alert-flaps](minutely-alert-flaps.md)
+- [more-lateness-resolves-alerts](more-lateness-resolves-alerts.md)
 - [open-alerts-differ-from-the-recipe](open-alerts-differ-from-the-recipe.md) ([script](../../checks/regressions/customers/open-alerts-differ-from-the-recipe.md))
 - [origin-rule-miscounts-its-peers](origin-rule-miscounts-its-peers.md) ([script](../../checks/regressions/customers/origin-rule-miscounts-its-peers.md))
 - [origin-rule-misses-a-path-with-an-as-set](origin-rule-misses-a-path-with-an-as-set.md) ([script](../../checks/regressions/customers/origin-rule-misses-a-path-with-an-as-set.md))
