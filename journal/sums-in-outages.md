@@ -91,6 +91,20 @@ Asking "who gave these rows up?" of every path found five more losses. Each has 
 The first explains the gap in the outside check's seed 24, whose outage of 165 s begins about 25 s after the table, against a limit of 180 s. One more run of the old code on real processes didn't show it, but the simulator did with those times:
 the table had none of the site's 318 keys. So it was a real loss. The check accepts no gap again, and that seed passes at b39823de.
 
+## The return makes room
+
+0.8 ends that price for all sites but the returning one. The patch above lacked only a checkpoint, and none in the middle of a replay is needed: every region's replay ends at the version's first window, so they all share that one.
+
+1. Once a query has waited 20 s for a full trio, it takes its left-out sites back from the window that is held up.
+2. A run that ends its replay over 10 s behind the present checkpoints at once.
+3. A baseline may move to a version's first window once no earlier version runs, since nothing can take that version back.
+
+I first checkpointed only after a replay of over three minutes, to spare short handovers. A shorter absence was then stuck for good, and even a forced suspension no longer freed it, since that version needed the same replay. So lateness decides, and not length.
+My first test also failed for a reason of its own: it filled the disks with rows that were all within the retention time, so no hold was to blame.
+
+In the simulator the full site now saves again within three minutes of the return, for a table by region too, and the table is whole. That was not run on real processes.
+**If the returning site is full itself, nothing has changed.** It may have stopped sealing before the held window, and then only a checkpoint in mid-replay would do.
+
 ## Checks
 
 `ResultCheck` follows each baseline back through the versions that wrote it, and feeds its reference the sites that each of them counted. It also demands that every site which one of them left out is named, whatever the baseline says of itself.

@@ -21,6 +21,8 @@ No option below was timed, since none is on a hot path.
 | A hold for each query's results in the catalog | Exact, but one more mark to move in step with the others, and a cluster that is upgraded in mid-suspension has none. |
 | **Derive it from the holds of the trios that the reader waits for** | Chosen. Nothing new is stored. It also keeps results for a table that a left-out site is to return to. |
 
+That was half of it. `DrawnStepsTest` then upgraded a cluster in which such a reader waited, and the reader was stopped: the choice of a baseline still took results to begin at the safe window.
+
 ## The sites that a reader left out
 
 `left_out()` runs at the sites, on raw rows, before any file of results is read. So it can't go by the windows' own marks, and needs the catalog.

@@ -347,6 +347,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [paused-agent-covers-unheard-time](paused-agent-covers-unheard-time.md) ([script](../../checks/regressions/connectors/paused-agent-covers-unheard-time.md))
 - [slow-probes-death-is-never-left-out](slow-probes-death-is-never-left-out.md) ([script](../../checks/regressions/sites/slow-probes-death-is-never-left-out.md))
 - [stuck-trio-is-never-left-out](stuck-trio-is-never-left-out.md) ([script](../../checks/regressions/sites/stuck-trio-is-never-left-out.md))
+- [return-frees-no-room](return-frees-no-room.md)
 - [waiting-reader-loses-its-input](waiting-reader-loses-its-input.md) ([script](../../checks/regressions/readers/waiting-reader-loses-its-input.md))
 - region-loses-rows-from-before-suspension ([script](../../checks/regressions/tables/region-loses-rows-from-before-suspension.md))
 - [renewed-alert-token-is-ignored](renewed-alert-token-is-ignored.md) ([script](../../checks/regressions/customers/renewed-alert-token-is-ignored.md))
@@ -484,13 +485,16 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [accepted-loss-of-a-site-takes-the-tables](accepted-loss-of-a-site-takes-the-tables.md) ([script](../../checks/regressions/tables/accepted-loss-of-a-site-takes-the-tables.md))
 - [accepted-loss-takes-other-sites-rows-from-a-reader](accepted-loss-takes-other-sites-rows-from-a-reader.md) ([script](../../checks/regressions/readers/accepted-loss-takes-other-sites-rows-from-a-reader.md))
 - [added-column-empties-table](added-column-empties-table.md)
+- [baseline-passes-an-unfinished-version](baseline-passes-an-unfinished-version.md)
 - [burst-loses-stopped-table](burst-loses-stopped-table.md)
+- [dead-console-node-takes-a-left-out-sites-sums](dead-console-node-takes-a-left-out-sites-sums.md) ([script](../../checks/regressions/readers/dead-console-node-takes-a-left-out-sites-sums.md))
 - [deleted-keys-lose-table](deleted-keys-lose-table.md)
 - [key-filter-empties-table](key-filter-empties-table.md)
 - [keyless-latest-is-emptied](keyless-latest-is-emptied.md) ([script](../../checks/regressions/tables/keyless-latest-is-emptied.md))
 - [known-n43-latest-keeps-every-key](known-n43-latest-keeps-every-key.md)
 - [lost-table-acknowledges-inserts](lost-table-acknowledges-inserts.md) ([script](../../checks/regressions/copies/lost-table-acknowledges-inserts.md))
 - [peer-after-other-column](peer-after-other-column.md) ([script](../../checks/regressions/senders/peer-after-other-column.md))
+- [waiting-reader-stops-at-an-upgrade](waiting-reader-stops-at-an-upgrade.md)
 - rebuilt-site-takes-other-sites-table-rows ([script](../../checks/regressions/tables/rebuilt-site-takes-other-sites-table-rows.md))
 - [receipt-from-one-machine](receipt-from-one-machine.md) ([script](../../checks/regressions/saving/receipt-from-one-machine.md))
 - [replaced-table-loses-its-slices](replaced-table-loses-its-slices.md) ([script](../../checks/regressions/tables/replaced-table-loses-its-slices.md))
@@ -633,6 +637,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [dead-probes-add-up-to-an-outage](dead-probes-add-up-to-an-outage.md)
 - [default-size-limit-deletes-saved-rows](default-size-limit-deletes-saved-rows.md)
 - [hanging-function-outlives-a-handover](hanging-function-outlives-a-handover.md) ([script](../../checks/regressions/readers/hanging-function-outlives-a-handover.md))
+- [held-query-hides-uncopied-results](held-query-hides-uncopied-results.md) ([script](../../checks/regressions/readers/held-query-hides-uncopied-results.md))
 - [known-n6-down-node-with-last-copy-is-removed](known-n6-down-node-with-last-copy-is-removed.md) ([script](../../checks/regressions/copies/known-n6-down-node-with-last-copy-is-removed.md))
 - [last-copy-of-results-may-stop](last-copy-of-results-may-stop.md)
 - [long-stall-leaves-hole-in-kept-results](long-stall-leaves-hole-in-kept-results.md) ([script](../../checks/regressions/copies/long-stall-leaves-hole-in-kept-results.md))
@@ -643,6 +648,9 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [ok-to-stop-beside-full-disk](ok-to-stop-beside-full-disk.md)
 - [ok-to-stop-full-disk](ok-to-stop-full-disk.md)
 - [ok-to-stop-ignores-machines](ok-to-stop-ignores-machines.md) ([script](../../checks/regressions/saving/ok-to-stop-ignores-machines.md))
+- [ok-to-stop-lets-a-suspended-sites-batches-go](ok-to-stop-lets-a-suspended-sites-batches-go.md) ([script](../../checks/regressions/readers/ok-to-stop-lets-a-suspended-sites-batches-go.md))
+- [ok-to-stop-takes-an-outage-for-a-retirement](ok-to-stop-takes-an-outage-for-a-retirement.md) ([script](../../checks/regressions/readers/ok-to-stop-takes-an-outage-for-a-retirement.md))
+- [only-consoles-go-after-a-suspension](only-consoles-go-after-a-suspension.md) ([script](../../checks/regressions/readers/only-consoles-go-after-a-suspension.md))
 - [refilled-rows-cannot-be-replayed](refilled-rows-cannot-be-replayed.md) ([script](../../checks/regressions/copies/refilled-rows-cannot-be-replayed.md))
 - removed-consoles-lose-results ([script](../../checks/regressions/results/removed-consoles-lose-results.md))
 - [removed-keeper-leaves-one-copy](removed-keeper-leaves-one-copy.md) ([script](../../checks/regressions/copies/removed-keeper-leaves-one-copy.md))

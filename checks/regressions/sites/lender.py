@@ -16,6 +16,7 @@ for node in c.names("fra"):
 need(eventually(lambda: not any(n["replicas"] or n["member"] for n in c.api("nodes")[1]["nodes"] if n["site"] == "fra")), "fra is not empty")
 c.kill(*c.names("fra"))
 time.sleep(20)
+need(eventually(lambda: c.api("sites/fra?force=true", method="DELETE")[0] == 200, 60, 1), "not removed")
 say(c.api("sites")[1])
 def may_stop(node, seconds):
     yes = eventually(lambda: c.api("ok-to-stop?nodes=" + node)[1].get("ok") or time.sleep(1), seconds)

@@ -201,7 +201,7 @@ final class Diagnosis {
                             + site + " when it returns",
                     0,
                     "They grow until then, and a site whose disks are full refuses batches",
-                    "Bring the site back, and give any full disks more room. `braid site suspend " + site
+                    "Bring the site back, and give it more room if its own disks are full. `braid site suspend " + site
                             + " --force` gives those rows up");
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.api;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -9,7 +10,7 @@ import dev.braid.control.ControlParts;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.Health;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.CheckpointHolders;
 import dev.braid.frame.StreamDefinition;
@@ -18,6 +19,7 @@ import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +59,11 @@ final class Inventory {
                 if (trio.uses(node) || hasRowsOf(all.view, node, trio)) nodes.addAll(trio.members());
             if (all.hasConsoles(node)) nodes.addAll(all.consoleNodes());
         }
+        for (Baseline.Checkpoint checkpoint : all.state.catalog().keptCheckpoints())
+            if (!Collections.disjoint(checkpoint.holders(), leaving))
+                checkpoint.holders().stream()
+                        .filter(all.state.topology()::contains)
+                        .forEach(nodes::add);
         leaving.forEach(nodes::remove);
         return nodes;
     }
@@ -123,7 +130,7 @@ final class Inventory {
                 List<NodeId> holders = leaving.stream()
                         .filter(node -> mayHaveRowsOf(node, trio))
                         .toList();
-                if (holders.isEmpty() || !concerned.test(trio) || isSwitchedOff(site)) continue;
+                if (holders.isEmpty() || !concerned.test(trio) || state.isRemoved(site.name())) continue;
                 for (String name : site.streams())
                     if (state.catalog().findStream(name) instanceof StreamDefinition stream
                             && stream.retentionWindows() > 0
@@ -149,38 +156,42 @@ final class Inventory {
                 : null;
     }
 
-    /** Whether it is suspended, and none of its nodes runs. No wait brings those back. */
-    boolean isSwitchedOff(Site site) {
-        return state.suspendedSites().contains(site.name())
-                && site.nodes().stream()
-                        .map(mate -> view.health(mate.id()))
-                        .allMatch(health -> health == Health.DOWN || health == Health.UNREACHABLE);
-    }
-
     @Nullable
     NodeReport staying(NodeId node) {
         return stays.test(node) ? view.report(node) : null;
     }
 
     private List<String> lastCheckpointsOn(List<NodeId> leaving) {
-        return new CheckpointHolders(view, state).dependentOn(leaving) instanceof Query query
+        return new CheckpointHolders(view, state).dependentOn(leaving, stays) instanceof Query query
                 ? List.of("no other node has yet fetched the only copy of a LATEST table of " + query.name()
                         + ", whose rows " + keep(leaving))
                 : List.of();
     }
 
-    /** Of those that consoles can read. A running version's can be computed again, so a silent node matters only for ended ones. */
+    /**
+     * Of those that consoles can read. Each version is judged by itself, since one that waits would hide the others' holes. No window counts as one
+     * that could be computed again: its epoch may have been folded away, or its baseline have moved on.
+     */
     private boolean hasLastWindows(List<NodeId> going) {
         List<NodeId> all = consoleNodes();
-        if (going.containsAll(all))
-            return state.catalog().queries().stream().anyMatch(query -> !query.isOpen() || query.hasUnboundedHistory());
-        return best(all, this::staying, NodeReport::resultsSafeBefore, 0)
-                        < best(going, view::report, NodeReport::resultsSafeBefore, 0) - SYNC_LAG_WINDOWS
+        if (going.containsAll(all)) return !state.catalog().queries().isEmpty();
+        return state.running().stream().anyMatch(version -> hasLastWindowsOf(version, going, all))
                 || best(all, this::staying, Inventory::endedSafeBefore, 0)
                         < best(going, view::report, Inventory::endedSafeBefore, Long.MAX_VALUE);
     }
 
-    /** A query that is held up keeps every node's {@link NodeReport#resultsSafeBefore} low, which hides the holes above it. */
+    /** A silent node may have whatever the others lack. */
+    private boolean hasLastWindowsOf(Query version, List<NodeId> going, List<NodeId> all) {
+        ToLongFunction<NodeReport> safeBefore =
+                report -> report.standing(version.id()) instanceof Results.Standing standing
+                        ? Math.min(standing.safeBeforeWindow(), standing.nextWindow())
+                        : 0;
+        long given = Lag.nextResult(view, state.topology(), version);
+        return Math.max(version.firstWindow(), best(all, this::staying, safeBefore, 0))
+                < best(going, view::report, safeBefore, given) - SYNC_LAG_WINDOWS;
+    }
+
+    /** Of the versions that have no replicas. */
     private static long endedSafeBefore(NodeReport report) {
         if (report.resultsSafeBefore() == 0) return 0;
         Results.Standing ended = report.standing(NodeReport.ENDED_VERSIONS);
@@ -246,7 +257,8 @@ final class Inventory {
     }
 
     private boolean hasConsoles(NodeId node) {
-        return state.topology().siteOf(node).consoles();
+        Site site = state.topology().siteOf(node);
+        return site.consoles() && !state.isRemoved(site.name());
     }
 
     private List<NodeId> consoleNodes() {

@@ -187,6 +187,7 @@ final class NodeChanges {
                                 node + " is the last node of " + site.name() + ", which ingests; add another first");
                     else draft.topology = draft.topology.without(site);
                     draft.suspendedSites.removeIf(name -> draft.topology.findSite(name) == null);
+                    draft.forcedSites.retainAll(draft.suspendedSites);
                     draft.draining.remove(node);
                 },
                 () -> call.confirm(removed(node)));

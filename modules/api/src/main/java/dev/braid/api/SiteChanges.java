@@ -16,6 +16,7 @@ import dev.braid.control.ControlParts;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.health.Health;
 import dev.braid.control.health.Lag;
 import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.lifecycle.QuerySites;
@@ -220,7 +221,7 @@ final class SiteChanges {
                                 409,
                                 site.name()
                                         + " ingests nothing, and goes with its last node; use `braid nodes remove`");
-                    if (!new Inventory(context, _ -> true).isSwitchedOff(site))
+                    if (!isSwitchedOff(site))
                         throw new Refusal(
                                 409, "suspend " + site.name() + ", drain its nodes and switch them off first");
                     if (!call.isForced())
@@ -231,6 +232,13 @@ final class SiteChanges {
                     setRemoved(draft, List.of(site.name()), true);
                 },
                 () -> call.confirm("Questions do without the raw rows of " + site.name() + ", unless it is resumed"));
+    }
+
+    private boolean isSwitchedOff(Site site) {
+        return context.state().suspendedSites().contains(site.name())
+                && site.nodes().stream()
+                        .map(node -> context.view().health(node.id()))
+                        .allMatch(health -> health == Health.DOWN || health == Health.UNREACHABLE);
     }
 
     private static void setRemoved(Draft draft, List<String> sites, boolean removed) {

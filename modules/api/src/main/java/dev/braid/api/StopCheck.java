@@ -161,19 +161,27 @@ final class StopCheck {
                 NodeReport report = inventory.staying(member);
                 if (report == null)
                     objections.add("the trio " + trio.name() + " would be left with one node, since " + member
-                            + (stopping.contains(member) ? " would stop too" : " does not answer"));
+                            + (stopping.contains(member) ? " would stop too" : " does not answer") + adviceOn(member));
                 else if (inventory.doubtAbout(member, trio) instanceof String doubt) objections.add(doubt);
                 else if (!report.fenced().containsAll(retired))
                     objections.add(member + " has yet to fence off " + retired.getFirst());
             }
         }
 
-        /** The members at suspended sites that are switched off, if the trio's own site is one. No wait brings those back. */
+        /** The members at retired sites, if the trio's own site is one. A site that is only suspended and silent is in an outage, and will be back. */
         private List<NodeId> retiredMembers(Trio trio) {
-            if (!inventory.isSwitchedOff(state.topology().site(trio.site()))) return List.of();
+            if (!state.isRemoved(trio.site())) return List.of();
             return trio.members().stream()
-                    .filter(member -> inventory.isSwitchedOff(state.topology().siteOf(member)))
+                    .filter(member ->
+                            state.isRemoved(state.topology().node(member).site()))
                     .toList();
+        }
+
+        private String adviceOn(NodeId member) {
+            String site = state.topology().node(member).site();
+            return state.suspendedSites().contains(site) && !stopping.contains(member)
+                    ? "; if " + site + " is gone for good, run `braid site remove " + site + " --force`"
+                    : "";
         }
 
         private void checkTwins(Partition partition) {

@@ -27,7 +27,12 @@ class SiteRemovalTest {
     @CsvSource({"1, 1, true", "1, 1, false", "1, 0, true", "2, 0, true", "2, 1, true", "3, 1, true", "3, 2, true"})
     void theLastNodeOfASiteCanBeDrainedAndRemoved(int otherSites, int otherConsoleSites, boolean consoles) {
         drain(otherSites, otherConsoleSites, consoles);
-        assertThat(rig.requestAt(new NodeId("europe1-1"), "DELETE", "nodes/" + LAST, "")
+        boolean hasTheOnlyResults = otherConsoleSites == 0;
+        if (hasTheOnlyResults)
+            assertThat(rig.requestAt(new NodeId("europe1-1"), "DELETE", "nodes/" + LAST, "")
+                            .status())
+                    .isEqualTo(409);
+        assertThat(rig.requestAt(new NodeId("europe1-1"), "DELETE", "nodes/" + LAST + "?force=" + hasTheOnlyResults, "")
                         .status())
                 .isEqualTo(200);
         assertThat(rig.catalog().replicas().stream()

@@ -10,8 +10,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,14 +141,15 @@ public record Catalog(
         return safe;
     }
 
-    /** The first window from which every trio that a plan can read is sure to have all its batches. */
+    /** The first window from which every trio that a plan can read is sure to have all its batches, and every query that it reads all its results. */
     public long inputKeptFrom(QueryPlan plan) {
         List<String> trios = Zones.trios(topology, plan);
-        return inputs.stream()
+        LongStream batches = inputs.stream()
                 .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
-                .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()))
-                .max()
-                .orElse(safeBeforeWindow);
+                .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()));
+        LongStream results =
+                plan.queriesRead().stream().mapToLong(input -> Math.min(safeBeforeWindow, resultsNeededFrom(input)));
+        return LongStream.concat(batches, results).max().orElse(safeBeforeWindow);
     }
 
     /** The oldest window from which all that a plan reads is in raw history, with a margin for its start. {@link Query#OPEN} if some stream has none. */
@@ -258,15 +259,26 @@ public record Catalog(
                                 later -> later.id() > query.id() && later.name().equals(query.name()));
     }
 
-    /** For each query whose results others read, the oldest window that those may need. Results stay for as long as the batches that their readers wait for. */
+    /**
+     * The oldest window of a query's results that others may need, or {@link Query#OPEN} if none reads them. They stay for as long as the batches
+     * that their readers wait for.
+     */
+    public long resultsNeededFrom(String name) {
+        Stream<Query> readers =
+                queries.stream().filter(reader -> reader.plan().queriesRead().contains(name) && keepsTables(reader));
+        if (inputs.stream().noneMatch(TrioInput::isHeld))
+            return readers.findAny().isPresent() ? safeBeforeWindow : Query.OPEN;
+        return readers.mapToLong(reader -> Inputs.of(this, reader).neededFrom())
+                .min()
+                .orElse(Query.OPEN);
+    }
+
+    /** The same for every query that has readers. */
     public Map<String, Long> resultsNeededFrom() {
-        var needed = new TreeMap<String, Long>();
-        for (Query reader : queries) {
-            if (reader.plan().queriesRead().isEmpty() || !keepsTables(reader)) continue;
-            long from = Inputs.of(this, reader).neededFrom();
-            for (String input : reader.plan().queriesRead()) needed.merge(input, from, Math::min);
-        }
-        return needed;
+        return queries.stream()
+                .flatMap(query -> query.plan().queriesRead().stream())
+                .distinct()
+                .collect(Collectors.toMap(name -> name, this::resultsNeededFrom));
     }
 
     /** The checkpoints that are part of some baseline. They outlive the replicas that wrote them. */

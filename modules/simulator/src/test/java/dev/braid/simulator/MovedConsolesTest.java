@@ -8,6 +8,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A version that has ended can't be computed again, so its windows must be copied before their site lets go of them. */
 class MovedConsolesTest {
@@ -49,6 +52,59 @@ class MovedConsolesTest {
         assertThat(Requests.send(cluster, asked, "POST sites", off).status()).isEqualTo(409);
         world.runFor(Duration.ofSeconds(40));
         Requests.ok(cluster, asked, "POST sites", off);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void windowsFromBeforeAChangeOfSitesAreCopiedBeforeTheirConsolesGo(boolean besideAStalledQuery) {
+        var world = new World(1);
+        var sites = new Topology(List.of(
+                site("s0", List.of("measurements"), false),
+                site("s1", List.of(), true),
+                site("s2", List.of("measurements"), false),
+                site("s3", List.of("measurements"), false),
+                site("s4", List.of("measurements"), false),
+                site("s5", List.of("others"), false)));
+        var topology = new Topology(sites.sites().stream()
+                .map(site -> site.streams().isEmpty() ? site : Trios.form(site, List.of(List.of()), sites))
+                .toList());
+        String others =
+                "CREATE STREAM others (ts TIMESTAMP NOT NULL); CREATE QUERY waiting AS SELECT COUNT(*) AS n FROM others;";
+        var cluster = new SimulatedCluster(
+                world,
+                ClusterFile.of(topology, new byte[32], STREAM + others + QUERY.formatted("a")),
+                new RememberingPlanner(),
+                150);
+        var asked = new NodeId("s0-1");
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(10));
+        if (besideAStalledQuery)
+            topology.site("s5")
+                    .nodes()
+                    .forEach(node -> cluster.machine(node.id()).kill());
+        for (String order : List.of("suspend", "resume")) {
+            world.runFor(Duration.ofSeconds(30));
+            Requests.ok(cluster, asked, "POST sites/s4/" + order, "");
+        }
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.catalog().queries())
+                .anyMatch(query -> query.timeline().computedFrom() > query.firstWindow());
+        String off = SWITCH.formatted("s1", false, "[]");
+        if (!besideAStalledQuery)
+            assertThat(Requests.send(cluster, asked, "POST sites", off).status())
+                    .isEqualTo(409);
+
+        Requests.ok(cluster, asked, "POST sites", SWITCH.formatted("s0", true, "[\"measurements\"]"));
+        long end = world.millis() + 120_000;
+        while (Requests.send(cluster, asked, "POST sites", off).status() != 200) {
+            assertThat(world.millis()).isLessThan(end);
+            world.runFor(Duration.ofMillis(200));
+        }
+        var deliveries = new Deliveries();
+        long first = cluster.catalog().firstInput();
+        var console = new Console(cluster, topology.site("s0"), 0, "counts", first, deliveries);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(console.isLagging()).isFalse();
     }
 
     @ParameterizedTest

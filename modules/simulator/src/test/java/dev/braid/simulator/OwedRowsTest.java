@@ -6,6 +6,7 @@ import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
@@ -18,6 +19,7 @@ import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table over sums gets all of a left-out site's rows at its return, unless an operator has given them up. Logs keep a minute here. */
 class OwedRowsTest extends TableScenario {
@@ -47,9 +50,9 @@ class OwedRowsTest extends TableScenario {
         long sent = Windows.of(world.millis());
 
         fillS2();
+        String problems = problems();
         heal.run();
         world.runFor(Duration.ofSeconds(30));
-        String problems = problems();
         assertThat(lastWindow().leftOutSites()).containsExactly(away);
 
         for (NodeId member : membersOfS2()) cluster.machine(member).disk().capacityBytes *= 10;
@@ -58,6 +61,44 @@ class OwedRowsTest extends TableScenario {
         assertWhole();
         assertThat(problems).contains("input-held");
         await(() -> oldestKept() > sent && cluster.catalog().inputs().stream().noneMatch(TrioInput::isHeld));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s3, false, false", "s3, true, false", "s3, false, true"})
+    void theReturnAloneMakesRoom(String away, boolean byOption, boolean byRegion) {
+        begin(4, byOption ? LEAVES : "", byRegion ? REGIONAL_TABLE : DERIVED_TABLE);
+        fillAndExpire();
+        sendFrom(away);
+        Runnable heal = byOption ? cutOff(away) : () -> order(away + "/resume");
+        if (!byOption) order(away + "/suspend");
+        keysAfter(20);
+        sendFrom(away);
+        long sent = Windows.of(world.millis());
+        fillS2(6);
+        heal.run();
+
+        assertThat(world.runUntil(() -> oldestKept() > sent && !isS2Full(), Duration.ofMinutes(3)))
+                .as(this::problems)
+                .isTrue();
+        world.runFor(Duration.ofSeconds(30));
+        sources.forEach(SimulatedSource::stop);
+        assertWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void aForcedSuspensionMakesRoomEvenOnceAReturnHasBegun(int seconds) {
+        begin(4, "", DERIVED_TABLE);
+        fillAndExpire();
+        order("s3/suspend");
+        keysAfter(10);
+        sendFrom("s3");
+        long sent = Windows.of(world.millis());
+        fillS2();
+        order("s3/resume");
+        world.runFor(Duration.ofSeconds(seconds));
+        order("s3/suspend?force=true");
+        await(() -> !isS2Full() && oldestKept() > sent);
     }
 
     @Test
@@ -69,8 +110,6 @@ class OwedRowsTest extends TableScenario {
         sendFrom("s3");
         long sent = Windows.of(world.millis());
         fillS2();
-        order("s3/resume");
-        world.runFor(Duration.ofSeconds(10));
         order("s3/suspend?force=true");
         await(() -> !isS2Full() && oldestKept() > sent);
         sources.forEach(SimulatedSource::stop);
@@ -86,6 +125,49 @@ class OwedRowsTest extends TableScenario {
         order("s3/resume");
         assertThat(keysFromAllInput() - keysAfter(40)).isBetween(1L, lost);
         assertThat(lastWindow().partial()).isTrue();
+    }
+
+    @Test
+    void aVersionThatConsolesHaveNotReachedKeepsItsBaseline() {
+        begin(3, "", DERIVED_TABLE);
+        feed("s0");
+        keysAfter(5);
+        Requests.ok(
+                cluster,
+                ASKED,
+                "POST queries?force=true",
+                "CREATE OR REPLACE QUERY q AS WITH own AS (SELECT MAX(ts) AS ts, target FROM measurements WHERE site = 's0' GROUP BY target) SELECT COUNT(*) AS n FROM LATEST(TABLE own, DESCRIPTOR(ts), DESCRIPTOR(target))");
+        Runnable heal = cutOff("s2");
+        world.runFor(Duration.ofSeconds(90));
+        assertThat(console.nextWindow()).isLessThan(newest().firstWindow());
+        assertThat(baseline().rightFromWindow()).isLessThanOrEqualTo(newest().firstWindow());
+        heal.run();
+        await(() -> baseline().rightFromWindow() > newest().firstWindow());
+    }
+
+    @Test
+    void aDeadConsoleNodeCostsALeftOutSiteNoEarlierRows() {
+        operatorsNode = ASKED;
+        List<Site> sites =
+                new ArrayList<>(DrawnGeography.ofSize(12, world.forkRandom()).sites());
+        sites.replaceAll(site -> new Site(
+                site.name(), site.region(), site.location(), site.streams(), false, site.nodes(), site.trios()));
+        sites.add(new Site(
+                "c",
+                sites.getFirst().region(),
+                sites.getFirst().location(),
+                List.of(),
+                true,
+                List.of(DrawnGeography.node("c", 1), DrawnGeography.node("c", 2)),
+                List.of()));
+        startScript(query("n", DERIVED_TABLE), PLANNER, new Topology(sites));
+        world.machine("c-2").losePower();
+        keysAfter(20);
+        sendFrom("s2");
+        long keys = keysAfter(120);
+        order("s2/suspend");
+        assertThat(keysAfter(30)).isPositive().isEqualTo(keys);
+        assertThat(lastWindow().leftOutSites()).containsExactly("s2");
     }
 
     @Test
@@ -173,11 +255,19 @@ class OwedRowsTest extends TableScenario {
     }
 
     private void fillS2() {
+        fillS2(1);
+    }
+
+    /** It sends a filler every so many seconds. */
+    private void fillS2(int seconds) {
         for (NodeId member : membersOfS2())
             cluster.machine(member).disk().capacityBytes =
                     cluster.machine(member).disk().usedBytes() + (12 << 20);
         feed("s2", sources.size());
-        for (int second = 0; second < 200 && !isS2Full(); second++) sendFiller();
+        for (int sent = 0; sent < 200 && !isS2Full(); sent++) {
+            sendFiller();
+            world.runFor(Duration.ofSeconds(seconds - 1));
+        }
         world.runFor(Duration.ofSeconds(20));
     }
 

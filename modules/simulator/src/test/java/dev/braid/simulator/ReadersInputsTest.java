@@ -19,6 +19,7 @@ import dev.braid.control.lifecycle.Handovers;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Formats;
 import dev.braid.world.Machine;
@@ -72,6 +73,34 @@ class ReadersInputsTest extends ScriptScenario {
         assertThat(known.isLagging()).as("%s", known).isFalse();
         assertThat(deliveries.of("known").subMap(cut, cut + 200)).hasSize(200);
         assertThat(countOf("known")).isPositive().isEqualTo(countOf("all_known"));
+    }
+
+    @Test
+    void aReaderThatWaitsForASuspendedSiteKeepsItsTableThroughAnUpgrade() {
+        startScript(
+                TARGETS
+                        + at("s2")
+                        + counting("known", "LATEST(TABLE at_s2, DESCRIPTOR(window_time), DESCRIPTOR(target))"),
+                PLANNER,
+                withConsolesAt("s0"));
+        feed("s2");
+        world.runFor(Duration.ofSeconds(3));
+        sources.forEach(SimulatedSource::stop);
+        long keys = countOf("known");
+        expire();
+        Runnable heal = cut("s2");
+        world.runFor(Duration.ofSeconds(8));
+        ok("POST sites/s2/suspend", "");
+        expire();
+        long safe = cluster.catalog().safeBeforeWindow();
+        Query stored = replan("known", newest("known").firstWindow());
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.catalog().safeBeforeWindow()).isGreaterThanOrEqualTo(safe);
+        heal.run();
+        ok("POST sites/s2/resume", "");
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(newest("known").id()).isGreaterThan(stored.id());
+        assertThat(countOf("known")).isPositive().isEqualTo(keys);
     }
 
     @ParameterizedTest
@@ -266,11 +295,15 @@ class ReadersInputsTest extends ScriptScenario {
 
     /** As an upgrade leaves a query whose plan has changed. */
     private Query replan(String name) {
+        return replan(name, now() + 5);
+    }
+
+    private Query replan(String name, long holdWindow) {
         Query stored = newest(name);
         var purpose = new Handover.Replan(
                 stored, IntStream.range(0, stored.tables().size()).boxed().toList());
         edit(draft ->
-                Handovers.begin(draft.toState(), draft, Handover.planned(name, purpose, now() + 5, draft.version)));
+                Handovers.begin(draft.toState(), draft, Handover.planned(name, purpose, holdWindow, draft.version)));
         return stored;
     }
 

@@ -32,6 +32,13 @@ class RetiredSiteTest extends TableScenario {
     @ValueSource(ints = {1, 2})
     void itsNeighboursCanBeRestartedAndReplaced(int nodes) {
         retire(nodes, COUNT);
+        NodeId lender = site("s2").trios().getFirst().members().getLast();
+        assertThat(Requests.ok(cluster, ASKED, "GET ok-to-stop?nodes=" + lender, "")
+                        .path("reasons")
+                        .toString())
+                .as("until it is removed, the site may only be in an outage")
+                .contains("would be left with one node", "braid site remove s2");
+        Requests.ok(cluster, ASKED, "DELETE sites/s2?force=true", "");
         for (NodeId node : site("s0").trios().getFirst().members()) {
             keysAfter(10);
             assertThat(Requests.ok(cluster, ASKED, "GET ok-to-stop?nodes=" + node, "")

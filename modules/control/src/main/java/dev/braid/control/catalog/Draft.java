@@ -283,6 +283,9 @@ public final class Draft {
 
     /** Keeps a plan's input from a window on. That of a held trio reaches back further than the other trios' does. */
     public void keepInput(QueryPlan plan, long fromWindow) {
+        // A reader that waits has its results held already, and the other logs can't be told to keep what they have let
+        // go.
+        boolean isHeld = !plan.queriesRead().isEmpty() && toState().catalog().inputKeptFrom(plan) <= fromWindow;
         List<String> trios = Zones.logs(topology, plan);
         inputs.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
                 ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
@@ -290,7 +293,7 @@ public final class Draft {
         List<TrioInput> read = inputs.stream()
                 .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
                 .toList();
-        if (read.isEmpty() || !read.stream().allMatch(TrioInput::isHeld))
+        if (!isHeld && (read.isEmpty() || !read.stream().allMatch(TrioInput::isHeld)))
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
     }
 

@@ -88,7 +88,7 @@ public final class QuerySites {
 
     /** Its only edit is its last step. */
     private void renew(ClusterState state, Draft draft, Query query, Set<String> lagging) {
-        if (freeEarlier(state, draft, query, lagging)) return;
+        if (freeEarlier(state, draft, query, lagging) || returnForRoom(state, draft, query, lagging)) return;
         List<String> silent = silentSites(state, query, lagging);
         var absent = new ArrayList<>(silent);
         long ready = view.ahead(state.chain(query.name()), leadOf(state, query));
@@ -212,6 +212,34 @@ public final class QuerySites {
         return false;
     }
 
+    /**
+     * Takes sites back from the first window that is held up, if that waits for a full trio. Its logs are held for their return, so a return that
+     * lies ahead would never come. False if it begins nothing.
+     */
+    private boolean returnForRoom(ClusterState state, Draft draft, Query open, Set<String> lagging) {
+        if (!open.hasUnboundedHistory()) return false;
+        if (state.chain(open.name()).stream()
+                .flatMap(version -> state.triosOf(version).stream())
+                .noneMatch(trio -> Lag.isFull(view, trio))) return false;
+        long cut = judge.cut(state, open.name());
+        // Sooner, and its replicas would not checkpoint before their first window.
+        if (view.present(open.plan()) - cut <= 2 * Horizons.LONG_OVERDUE_WINDOWS) return false;
+        Query held = state.chain(open.name()).stream()
+                .filter(version -> cut < version.endWindow())
+                .findFirst()
+                .orElse(open);
+        List<String> full = state.triosOf(held).stream()
+                .filter(trio -> awaitsRoom(view, state, held, trio))
+                .map(Trio::site)
+                .toList();
+        if (held.leftOutSites().isEmpty() || !isHeldUp(view, state, held, full)) return false;
+        Handover handover = renewalAtOnce(state, draft, held.leavingOut(silentSites(state, held, lagging)));
+        if (!new Successors(view, state, draft, handover, Math.max(cut, handover.earliestEnd())).takesATrioBack()
+                || judge.obstacle(state, draft, handover) != null) return false;
+        Handovers.begin(state, draft, handover);
+        return true;
+    }
+
     /** The first version that keeps an open query from going on without these sites, if any does. */
     public static @Nullable Query firstCounting(ClusterView view, ClusterState state, Query open, List<String> sites) {
         for (Query version : state.epochs(open.name()))
@@ -265,11 +293,6 @@ public final class QuerySites {
         List<String> read = Zones.trios(state.topology(), version.plan());
         // A new text has no tables yet.
         Query newest = Objects.requireNonNullElse(state.newest(version.name()), version);
-        // A return that has begun holds its input until the query has passed it, and an operator could no longer give
-        // that up for room.
-        if (state.triosOf(newest).stream()
-                .anyMatch(trio -> awaitsRoom(view, state, newest, trio)
-                        && !state.suspendedSites().contains(trio.site()))) return version.leftOutSites();
         var holders = new CheckpointHolders(view, state);
         var sites = new ArrayList<String>();
         for (TrioInput feed : state.catalog().inputs()) {

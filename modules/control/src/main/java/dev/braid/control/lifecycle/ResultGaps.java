@@ -39,7 +39,7 @@ public final class ResultGaps {
         long first = !gaps.isEmpty() && gaps.getLast().endWindow() == found.firstWindow()
                 ? gaps.removeLast().firstWindow()
                 : found.firstWindow();
-        long neededFrom = state.catalog().resultsNeededFrom().getOrDefault(version.name(), Query.OPEN);
+        long neededFrom = state.catalog().resultsNeededFrom(version.name());
         gaps.removeIf(gap -> gap.endWindow() <= neededFrom);
         gaps.add(new ResultGap(first, end));
         return version.with(version.lineage().withGaps(List.copyOf(gaps)));

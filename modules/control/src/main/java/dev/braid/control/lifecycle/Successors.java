@@ -110,6 +110,11 @@ final class Successors {
                         .anyMatch(next -> !triosOf(next).containsAll(old.trios())));
     }
 
+    /** Whether the window at the cut would count a trio that it now does without. */
+    boolean takesATrioBack() {
+        return !versions.isEmpty() && !versions.getFirst().model().trios().containsAll(triosOf(versions.getFirst()));
+    }
+
     private List<String> triosOf(Next next) {
         return draft.triosFor(next.model().plan(), next.silentSites());
     }

@@ -108,7 +108,7 @@ final class Retirement {
     }
 
     private static boolean awaitsReaders(ClusterState state, Query ended) {
-        return ended.endWindow() > state.catalog().resultsNeededFrom().getOrDefault(ended.name(), Query.OPEN);
+        return ended.endWindow() > state.catalog().resultsNeededFrom(ended.name());
     }
 
     /** Its windows go with it. After a long stop it can be past the cluster's retention before any history has had them. */

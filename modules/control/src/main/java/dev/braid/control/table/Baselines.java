@@ -38,6 +38,9 @@ public final class Baselines {
     /** A checkpoint that both twins have needs no copying, which is worth starting this much earlier. */
     private static final long SECOND_COPY_WINDOWS = 90;
 
+    /** How long a baseline waits for a second console node to have the results. A site that is left out loses its rows since the baseline meanwhile. */
+    private static final long ONE_CONSOLE_WINDOWS = 30;
+
     private record Found(List<Checkpoint> checkpoints, long fromWindow) {}
 
     private final ClusterView view;
@@ -111,13 +114,10 @@ public final class Baselines {
 
     private List<TableUse> withProposals(Query version, List<TableUse> uses) {
         long safe = Math.min(
-                version.endWindow(),
-                Lag.resultsSafeBefore(
-                        view, state.topology(), version, state.catalog().keepWindows()));
+                version.endWindow(), Lag.resultsSafeBefore(view, state.topology(), version, ONE_CONSOLE_WINDOWS));
 
-        // A version that has given no window may yet be taken back, with its checkpoints.
         var later = new HashMap<TableUse, Found>();
-        long needed = safe <= version.firstWindow()
+        long needed = mayBeTakenBack(version, safe)
                 ? 0
                 : new ReplayStart(version.plan()).ofInput(safe, (stage, operator, window) -> {
                     TableUse use = version.tableAt(stage, operator);
@@ -141,6 +141,19 @@ public final class Baselines {
                             use.reserves());
                 })
                 .toList();
+    }
+
+    /**
+     * Its checkpoints would go with it. That can't be once a console has had one of its windows, or no earlier version runs. Console nodes store
+     * windows behind an unfinished version too, but no console has had those.
+     */
+    private boolean mayBeTakenBack(Query version, long safeBefore) {
+        List<Query> chain = state.chain(version.name());
+        if (safeBefore <= version.firstWindow()
+                && !(version.isOpen() && chain.size() == 1 && safeBefore == version.firstWindow())) return true;
+        return chain.stream()
+                .anyMatch(earlier -> earlier.id() < version.id()
+                        && Lag.nextResult(view, state.topology(), earlier) < earlier.endWindow());
     }
 
     private static long firstWindow(List<Checkpoint> checkpoints, long otherwise) {

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +55,15 @@ public final class CheckpointHolders {
     }
 
     /** A query that could not be restarted, mended or resumed whole without these nodes' checkpoints, if there is one. */
-    public @Nullable Query dependentOn(List<NodeId> nodes) {
+    public @Nullable Query dependentOn(List<NodeId> nodes, Predicate<NodeId> stays) {
         for (Query query : state.catalog().queries())
             if (state.catalog().keepsTables(query)
                     && query.tables().stream()
                             .flatMap(use -> use.checkpoints().stream())
                             .anyMatch(checkpoint -> !Collections.disjoint(checkpoint.holders(), nodes)
-                                    && nodes.containsAll(confirmed(checkpoint)))) return query;
+                                    && confirmed(checkpoint).stream()
+                                            .noneMatch(holder -> stays.test(holder) && !nodes.contains(holder))))
+                return query;
         return null;
     }
 

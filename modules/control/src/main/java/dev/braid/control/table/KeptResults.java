@@ -20,7 +20,7 @@ public final class KeptResults {
                 if (version.name().equals(input) && (first == Query.OPEN || version.endWindow() == first))
                     first = version.firstWindow();
             from = Math.max(from, first);
-            if (!state.catalog().resultsNeededFrom().containsKey(input))
+            if (state.catalog().resultsNeededFrom(input) == Query.OPEN)
                 from = Math.max(from, state.oldestInput(Windows.of(view.millis()), plan.latenessWindows()));
         }
         return from;

@@ -9,6 +9,9 @@ import java.util.Arrays;
 
 /** The windows that a version of a query spans, at its results and at each stage before them. */
 public final class Horizons {
+    /** A version that begins this far in the past checkpoints its tables before its first window. */
+    public static final long LONG_OVERDUE_WINDOWS = 10;
+
     private Horizons() {}
 
     /** The first window that nobody may compute or hand out: the version's end, or the hold while that is undecided. */

@@ -3,6 +3,7 @@ package dev.braid.replica.run;
 import dev.braid.catalog.Baseline;
 import dev.braid.operators.FrozenState;
 import dev.braid.platform.Loop;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
 import java.util.ArrayList;
@@ -102,9 +103,18 @@ public final class RestartPoints {
     /** Twins checkpoint at the same windows, so that a baseline needs no copying. A new replica does at once too, and every one as its version ends. */
     public void checkpointIfDue(StageRun live) {
         long next = live.next();
-        if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
         boolean overdue = next > Math.max(checkpointWindow(), attemptWindow) + CHECKPOINT_EVERY_WINDOWS;
-        if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue && next != assignment.limit()) return;
+        if (next % CHECKPOINT_EVERY_WINDOWS == 0 || overdue || next == assignment.limit()) checkpoint(live);
+    }
+
+    /** The replay's input may have filled a site's disks, so that the next window can't come until a baseline has let that go. One that is only just late goes first. */
+    public void checkpointAfterReplay(StageRun live) {
+        if (assignment.liveEdge() - live.next() > Horizons.LONG_OVERDUE_WINDOWS) checkpoint(live);
+    }
+
+    private void checkpoint(StageRun live) {
+        long next = live.next();
+        if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
         attemptWindow = next;
         // An increment follows the run's last checkpoint, so that one must have reached the disk.
         long previous =

@@ -37,6 +37,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     public interface Listener {
         void produced(Frame frame, Digest digest);
 
+        /** It has rebuilt its state, and has yet to give a frame. */
+        void replayed(StageRun run);
+
         /** The input of this window is no longer kept anywhere. */
         void gone(StageRun run, long window);
 
@@ -640,6 +643,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         windowBytes = 0;
         burstBytes = burstBytes * 7 / 8;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));
+        else if (next == rightFrom) listener.replayed(this);
         if (isOver()) inputs.forEach(ZoneInput::close);
         else for (ZoneInput input : inputs) allow(input, false);
     }

@@ -382,6 +382,11 @@ public final class StageReplica {
         }
 
         @Override
+        public void replayed(StageRun run) {
+            if (run.equals(recovery.live())) restartPoints.checkpointAfterReplay(run);
+        }
+
+        @Override
         public void gone(StageRun run, long window) {
             restartPoints.inputGone(window);
             if (run.equals(recovery.live())) recovery.drop();

@@ -42,7 +42,9 @@ public record Layer(Shape shape, String first, String second, int seconds) {
         AS_OF(
                 "SELECT a.k, a.v + b.v AS v FROM %1$s a ASOF JOIN (SELECT window_time, k, v FROM %2$s WHERE MOD(v, 2) = 0) b ON a.k = b.k AND a.window_time > b.window_time"),
         WITH_A_STREAM(
-                "SELECT a.k, a.v + m.n AS v FROM %1$s a JOIN (SELECT site, COUNT(*) AS n FROM measurements GROUP BY site) m ON a.k = m.site");
+                "SELECT a.k, a.v + m.n AS v FROM %1$s a JOIN (SELECT site, COUNT(*) AS n FROM measurements GROUP BY site) m ON a.k = m.site"),
+        /** Its table has all of the input's columns. */
+        NEWEST("SELECT k, v FROM LATEST(TABLE %1$s, DESCRIPTOR(window_time), DESCRIPTOR(k))");
 
         private final String sql;
 
@@ -82,7 +84,7 @@ public record Layer(Shape shape, String first, String second, int seconds) {
             case HOP -> List.of(new Read(first, seconds - 1, 0));
             case LAGGED -> List.of(new Read(first, seconds, 1));
             case JOIN -> List.of(new Read(first, 0, 0), new Read(second, 0, 0));
-            case LATEST -> List.of(new Read(first, 1, 1));
+            case LATEST, NEWEST -> List.of(new Read(first, 1, 1));
             case AS_OF -> List.of(new Read(first, 0, 0), new Read(second, 1, 0));
         };
     }
@@ -109,6 +111,7 @@ public record Layer(Shape shape, String first, String second, int seconds) {
             }
             case JOIN -> addPairs(world.rows(first, window), world.rows(second, window), rows);
             case LATEST -> rows.putAll(newestMultiples(first, 3, window, world));
+            case NEWEST -> rows.putAll(newestMultiples(first, 1, window, world));
             case AS_OF -> addPairs(world.rows(first, window), newestMultiples(second, 2, window, world), rows);
             case WITH_A_STREAM -> addPairs(world.rows(first, window), world.measurements(window), rows);
         }
