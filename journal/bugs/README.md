@@ -282,6 +282,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## A console gets each window once, in order and on time
 
+- [stream-of-several-ends-a-new-query](stream-of-several-ends-a-new-query.md) ([script](../../checks/regressions/results/stream-of-several-ends-a-new-query.md))
 - [burst-jams-a-narrow-uplink-for-good](burst-jams-a-narrow-uplink-for-good.md)
 - [console-site-loss-stops-all](console-site-loss-stops-all.md)
 - [dead-console-holds-all-logs](dead-console-holds-all-logs.md) ([script](../../checks/regressions/results/dead-console-holds-all-logs.md))
@@ -566,6 +567,10 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 ## An answer or an export equals the receipts, or is refused
 
 - [export-without-a-lost-site-forgets-that-it-was-left-out](export-without-a-lost-site-forgets-that-it-was-left-out.md) ([script](../../checks/regressions/outputs/export-without-a-lost-site-forgets-that-it-was-left-out.md))
+- [wrapped-report-is-short-in-an-outage](wrapped-report-is-short-in-an-outage.md) ([script](../../checks/regressions/history/wrapped-report-is-short-in-an-outage.md))
+- [table-column-window-time-is-renamed](table-column-window-time-is-renamed.md) ([script](../../checks/regressions/history/table-column-window-time-is-renamed.md))
+- [renamed-address-column-turns-to-text](renamed-address-column-turns-to-text.md) ([script](../../checks/regressions/history/renamed-address-column-turns-to-text.md))
+- [sql-command-misreads-accents](sql-command-misreads-accents.md) ([script](../../checks/regressions/history/sql-command-misreads-accents.md))
 - [left-out-is-false-for-a-reader](left-out-is-false-for-a-reader.md) ([script](../../checks/regressions/readers/left-out-is-false-for-a-reader.md))
 - [overlapping-exports-count-twice-across-add-column](overlapping-exports-count-twice-across-add-column.md) ([script](../../checks/regressions/outputs/overlapping-exports-count-twice-across-add-column.md))
 - [packed-reader-forgets-a-left-out-site](packed-reader-forgets-a-left-out-site.md) ([script](../../checks/regressions/readers/packed-reader-forgets-a-left-out-site.md))
@@ -725,6 +730,10 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## A token opens only what it should, and a tenant harms no other
 
+- [revoked-tenant-keeps-named-tokens](revoked-tenant-keeps-named-tokens.md) ([script](../../checks/regressions/access/revoked-tenant-keeps-named-tokens.md))
+- [one-statement-freezes-the-postgres-port](one-statement-freezes-the-postgres-port.md) ([script](../../checks/regressions/customers/one-statement-freezes-the-postgres-port.md))
+- [impatient-tenant-escapes-its-quota](impatient-tenant-escapes-its-quota.md) ([script](../../checks/regressions/customers/impatient-tenant-escapes-its-quota.md))
+- [one-tenants-time-breaks-staffs-select](one-tenants-time-breaks-staffs-select.md) ([script](../../checks/regressions/customers/one-tenants-time-breaks-staffs-select.md))
 - [console-keeps-the-last-customer](console-keeps-the-last-customer.md)
 - [expired-renewal-is-taken](expired-renewal-is-taken.md)
 - expired-token-looks-like-a-network-fault ([script](../../checks/regressions/access/expired-token-looks-like-a-network-fault.md))
@@ -948,6 +957,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [late-spell-blames-a-sound-site](late-spell-blames-a-sound-site.md)
 - [exported-answer-loses-its-remarks](exported-answer-loses-its-remarks.md)
 - [sign-in-page-names-a-former-login](sign-in-page-names-a-former-login.md)
+- [saved-table-rows-cannot-be-loaded](saved-table-rows-cannot-be-loaded.md) ([script](../../checks/regressions/tables/saved-table-rows-cannot-be-loaded.md))
 - [backlog-test-takes-a-hedge-for-an-outage](backlog-test-takes-a-hedge-for-an-outage.md)
 - [kafka-test-expects-an-empty-spool](kafka-test-expects-an-empty-spool.md)
 - [known-k30-test-servers-share-a-port](known-k30-test-servers-share-a-port.md)

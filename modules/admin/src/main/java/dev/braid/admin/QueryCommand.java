@@ -42,7 +42,7 @@ public final class QueryCommand extends CommandGroup {
                     boolean force)
             throws IOException {
         String path = (streams ? "sql" : "queries") + "?force=" + force + (from == null ? "" : "&from=" + from);
-        String script = Screen.read(file);
+        String script = Screen.readScript(file);
         boolean changesRows = CHANGE.matcher(script).find();
         cluster.show(
                 changesRows ? cluster.changeRows("POST", path, script) : cluster.send("POST", path, script), answer -> {
@@ -127,7 +127,7 @@ public final class QueryCommand extends CommandGroup {
             cluster.show(cluster.get("queries/" + Connection.escape(name) + "/explain"), QueryCommand::print);
         else if (file != null && name == null)
             cluster.show(
-                    cluster.send("POST", "explain", Screen.read(file)),
+                    cluster.send("POST", "explain", Screen.readScript(file)),
                     page -> page.path("queries").forEach(QueryCommand::print));
         else throw new MalformedException("give either a query's name or --file");
         return 0;

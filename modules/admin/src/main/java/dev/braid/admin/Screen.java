@@ -1,7 +1,10 @@
 package dev.braid.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,7 +139,28 @@ final class Screen {
 
     /** A file's text, or the standard input's for {@code -}. */
     static String read(Path file) throws IOException {
-        byte[] bytes = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-        return new String(bytes, StandardCharsets.UTF_8).replaceFirst("^\uFEFF", "");
+        return textOf(file, bytesOf(file));
+    }
+
+    /** For a script, whose planner names the line of any letter that was lost. */
+    static String readScript(Path file) throws IOException {
+        return new String(bytesOf(file), StandardCharsets.UTF_8).replaceFirst("^\uFEFF", "");
+    }
+
+    static byte[] bytesOf(Path file) throws IOException {
+        return file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    }
+
+    static String textOf(Path file, byte[] bytes) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString()
+                    .replaceFirst("^\uFEFF", "");
+        } catch (CharacterCodingException _) {
+            throw new MalformedException(
+                    (file.toString().equals("-") ? "the standard input" : file) + " is not UTF-8; save it as that");
+        }
     }
 }

@@ -3,7 +3,7 @@ package dev.braid.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.platform.Tool;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class SqlCommand implements Tool {
 
     @Override
     public Integer call() throws IOException {
-        String sql = statement != null ? statement : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
+        String sql = statement != null ? statement : Screen.read(Path.of("-"));
         JsonNode answer;
         try {
             answer = cluster.select(sql, percent -> showOnTerminal(percent + "%"));

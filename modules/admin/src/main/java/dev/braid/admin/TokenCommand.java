@@ -16,6 +16,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,17 +43,15 @@ public final class TokenCommand implements Tool {
 
     @Option(
             names = "--site",
-            split = ",",
-            paramLabel = "SITE",
+            paramLabel = "SITE[,SITE...]",
             description = "Only to send or export these sites' batches.")
-    List<String> sites = new ArrayList<>();
+    List<String> siteLists = new ArrayList<>();
 
     @Option(
             names = "--stream",
-            split = ",",
-            paramLabel = "STREAM",
+            paramLabel = "STREAM[,STREAM...]",
             description = "Only to send or export these streams' batches.")
-    List<String> streams = new ArrayList<>();
+    List<String> streamLists = new ArrayList<>();
 
     @Option(names = "--tenant", description = "Only for the rows that have this text in their tenant_column.")
     @Nullable
@@ -67,6 +66,7 @@ public final class TokenCommand implements Tool {
 
     @Override
     public Integer call() throws IOException {
+        List<String> sites = namesIn(siteLists, "--site"), streams = namesIn(streamLists, "--stream");
         ClusterFile cluster = clusterFile.read();
         if (TokenNames.COMMAND_LINE.equals(name))
             throw new MalformedException("the name " + name + " is kept for these commands' own tokens");
@@ -76,7 +76,7 @@ public final class TokenCommand implements Tool {
             throw new MalformedException("--site is for the roles ingest and read: queries concern all sites");
         if (!streams.isEmpty() && role.includes(Role.ANALYST))
             throw new MalformedException("--stream is for the roles ingest and read: queries concern all streams");
-        if (tenant != null) checkTenant(tenant);
+        if (tenant != null) checkTenant(tenant, !sites.isEmpty() || !streams.isEmpty());
         for (String site : sites)
             if (cluster.topology().findSite(site) == null)
                 throw new MalformedException(clusterFile.path + " has no site named " + site);
@@ -87,15 +87,24 @@ public final class TokenCommand implements Tool {
                 .limitedTo(streams, tenant);
         System.out.println(new Tokens(cluster.secrets()).sign(token));
         if (name != null) System.err.println("The token's id is " + token.id() + ".");
-        else if (tenant != null && !tenant.equals(token.name()))
-            System.err.println("To revoke it, use the name " + token.name() + ".");
+        if (tenant != null && !tenant.equals(TokenNames.ofTenant(tenant)))
+            System.err.println("To revoke it, use the name " + TokenNames.ofTenant(tenant) + ".");
         return 0;
     }
 
-    private void checkTenant(String given) {
+    /** A script's unset variable must not give a token with no limit. */
+    private static List<String> namesIn(List<String> lists, String option) {
+        List<String> names =
+                lists.stream().flatMap(list -> Stream.of(list.split(",", -1))).toList();
+        if (names.stream().anyMatch(String::isBlank))
+            throw new MalformedException(option + " takes names with commas between them, and none may be empty");
+        return names;
+    }
+
+    private void checkTenant(String given, boolean isForBatches) {
         if (role != Role.READ && role != Role.ANALYST)
             throw new MalformedException("--tenant is for the roles read and analyst");
-        if (!sites.isEmpty() || !streams.isEmpty())
+        if (isForBatches)
             throw new MalformedException("a tenant can't send or export batches, so leave out --site and --stream");
         if (!TENANT.matcher(given).matches())
             throw new MalformedException("--tenant takes 1 to 200 characters of UTF-8, and no control characters");

@@ -15,6 +15,17 @@ import org.junit.jupiter.api.Test;
 
 class TableCommandTest {
     @Test
+    void printedRowsAreLoadedAsTheyAre() {
+        String one = "{\"k\":1,\"v\":12345678901234567.890}", two = "{\"k\":2,\"v\":null}";
+        assertThat(TableCommand.printedRows(one + "\r\n\n" + two + "\n", List.of("k")))
+                .containsExactly(one, two);
+        assertThatThrownBy(() -> TableCommand.printedRows(one + "\n" + two.replace('2', '1'), List.of("k")))
+                .hasMessageContaining("the same key");
+        assertThatThrownBy(() -> TableCommand.printedRows(one + "\n" + two.substring(0, 9), List.of("k")))
+                .hasMessageContaining("line 2");
+    }
+
+    @Test
     void aFileMayRepeatARowButNotGiveItsKeyToAnother() {
         var rows = new Rows(new Schema(List.of(new Field("k", Type.BIGINT, false), new Field("v", Type.BIGINT, true))));
         var seen = new HashMap<Digest, Integer>();

@@ -4,10 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class TokenCommandTest {
     private static final Instant NOW = Instant.parse("2027-01-05T12:00:00Z");
+
+    @Test
+    void anEmptyListOfStreamsOrSitesIsNoTokenForAll() {
+        for (String option : List.of("--stream", "--site"))
+            for (String names : List.of(",", "", "a,"))
+                assertThatThrownBy(
+                                () -> CommandLine.populateCommand(new TokenCommand(), "--role", "READ", option, names)
+                                        .call())
+                        .hasMessageContaining(option + " takes names");
+    }
 
     @Test
     void anExpiryIsALifetimeOrADate() {

@@ -30,8 +30,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (String.join("", arguments).contains("\uFFFD")) {
+            System.err.println(
+                    "braid: an argument has letters that could not be decoded; give it as UTF-8, and set LC_ALL=C.UTF-8");
+            System.exit(2);
+        }
         var output = new StandardOutput();
-        System.setOut(new PrintStream(output, true, System.out.charset()));
+        System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
         var braid = new CommandLine(new Main());
         braid.getCommandSpec().version("Braid " + Release.VERSION, Formats.OWN.toString());
         toolsFor(arguments.length == 0 ? "" : arguments[0]).forEach(tool -> braid.addSubcommand(tool.get()));

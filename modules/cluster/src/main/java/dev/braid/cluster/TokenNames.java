@@ -24,7 +24,7 @@ public final class TokenNames {
         return NAME.matcher(text).matches();
     }
 
-    /** What a tenant's tokens are called, unless they are given another name. */
+    /** What revokes all of a tenant's tokens. They are called so, unless they are given another name. */
     public static String ofTenant(String tenant) {
         if (isName(tenant) && !tenant.equals(COMMAND_LINE)) return tenant;
         return "tenant-" + UUID.nameUUIDFromBytes(tenant.getBytes(StandardCharsets.UTF_8));

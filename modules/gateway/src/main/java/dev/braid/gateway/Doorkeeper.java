@@ -117,7 +117,10 @@ final class Doorkeeper {
         if (pass == null) pass = verify(text);
         Token token = pass.token();
         if (backend.loop().wallMillis() >= token.expiresMillis()) throw refusal(token, "has expired");
-        if (revoked.contains(token.id()) || revoked.contains(token.name())) throw refusal(token, "has been revoked");
+        if (revoked.contains(token.id())
+                || revoked.contains(token.name())
+                || (token.tenant() instanceof String tenant && revoked.contains(TokenNames.ofTenant(tenant))))
+            throw refusal(token, "has been revoked");
         // The operator's commands hold the secret itself, and are needed most when a node is alone.
         if (!backend.isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
         return pass;

@@ -15,13 +15,12 @@ import dev.braid.platform.Metrics;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +34,21 @@ final class EventStreams {
 
     private static final long LOCATING_POLL_NANOS = 100_000_000;
 
+    /** Each try asks the catalog's members. */
+    private static final long UNKNOWN_POLL_NANOS = 500_000_000;
+
     private final Backend backend;
     private final Quotas quotas;
     private final Doorkeeper doorkeeper;
+    private final UnknownNames unknownNames;
     private final WindowSubscriptions subscriptions;
     private final LargeWindows largeWindows;
     private final Map<ResultSeries, EventEncoder> encoders = new WeakHashMap<>();
     private final Metrics.Counter windowsOnTime;
     private final Metrics.Counter windowsLate;
 
-    EventStreams(Backend backend, Doorkeeper doorkeeper, Quotas quotas, Metrics metrics) {
+    EventStreams(Backend backend, Doorkeeper doorkeeper, Quotas quotas, UnknownNames unknownNames, Metrics metrics) {
+        this.unknownNames = unknownNames;
         this.quotas = quotas;
         this.backend = backend;
         this.doorkeeper = doorkeeper;
@@ -72,7 +76,8 @@ final class EventStreams {
         var starts = new ArrayList<Start>();
         var refused = new LinkedHashMap<String, HttpError>();
         var unlocated = new ArrayList<String>();
-        askedQueries(exchange.request()).forEach((query, from) -> {
+        Map<String, OptionalLong> asked = askedQueries(exchange.request());
+        asked.forEach((query, from) -> {
             try {
                 starts.add(start(pass, query, from));
             } catch (HttpError refusal) {
@@ -84,8 +89,10 @@ final class EventStreams {
         if (starts.isEmpty() && !unlocated.isEmpty()) throw backend.notReady();
         var stream = new EventStream(exchange, pass, false, false);
         starts.forEach(stream::subscribe);
-        unlocated.forEach(stream::subscribeOnceLocated);
-        if (!refused.isEmpty()) stream.tellEnds(refused);
+        stream.unlocated.putAll(asked);
+        starts.forEach(start -> stream.unlocated.remove(start.query()));
+        for (String query : unlocated) stream.tryAgain(query, LOCATING_POLL_NANOS);
+        refused.forEach(stream::refuse);
     }
 
     private record Start(String query, ResultSeries feed, long window) {}
@@ -147,7 +154,9 @@ final class EventStreams {
         private final boolean withColumns;
         private final ReplyStream reply;
         private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
-        private final Set<String> unlocated = new HashSet<>();
+        /** The queries that have neither begun nor ended, and their first windows. */
+        private final Map<String, OptionalLong> unlocated = new HashMap<>();
+
         private boolean flushDue;
 
         EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single, boolean withColumns) {
@@ -167,18 +176,34 @@ final class EventStreams {
             open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
-        /** The node takes a moment to learn a new query's newest window. The stream's other queries don't wait for that. */
-        void subscribeOnceLocated(String query) {
-            unlocated.add(query);
-            backend.loop().schedule(LOCATING_POLL_NANOS, () -> {
-                if (!unlocated.remove(query)) return;
+        /** The node takes a moment to learn of a new query, and of its newest window. The stream's other queries don't wait for that. */
+        void tryAgain(String query, long nanos) {
+            backend.loop().schedule(nanos, () -> {
+                if (!(unlocated.get(query) instanceof OptionalLong from)) return;
                 try {
-                    subscribe(start(pass, query, OptionalLong.empty()));
+                    subscribe(start(pass, query, from));
+                    unlocated.remove(query);
                 } catch (HttpError refusal) {
-                    if (refusal.status() == 503) subscribeOnceLocated(query);
-                    else tellEnds(Map.of(query, refusal));
+                    if (refusal.status() == 503) tryAgain(query, LOCATING_POLL_NANOS);
+                    else refuse(query, refusal);
                 }
             });
+        }
+
+        void refuse(String query, HttpError refusal) {
+            if (refusal.status() == 404) unknownNames.confirm(refusal, verdict -> settle(query, verdict));
+            else settle(query, refusal);
+        }
+
+        private void settle(String query, HttpError verdict) {
+            if (!unlocated.containsKey(query)) return;
+            if (verdict.status() != 503) {
+                unlocated.remove(query);
+                tellEnd(query, verdict);
+            } else if (open.isEmpty() && !reply.begun()) {
+                unlocated.clear();
+                reply.fail(verdict);
+            } else tryAgain(query, UNKNOWN_POLL_NANOS);
         }
 
         /** They take turns at being first, so that one query's replay can't starve the others. */
@@ -228,8 +253,8 @@ final class EventStreams {
             if (blocked && reply.ready()) drained();
         }
 
-        void tellEnds(Map<String, HttpError> causes) {
-            causes.forEach((query, cause) -> EventEncoder.end(query, cause, reply));
+        void tellEnd(String query, HttpError cause) {
+            EventEncoder.end(query, cause, reply);
             if (open.isEmpty() && unlocated.isEmpty()) reply.end();
             else reply.flush();
         }
@@ -299,7 +324,7 @@ final class EventStreams {
                 if (subscription == null) return;
                 subscription.cancel();
                 if (single && !reply.begun()) reply.fail(cause);
-                else tellEnds(Map.of(query, cause));
+                else tellEnd(query, cause);
             }
         }
 

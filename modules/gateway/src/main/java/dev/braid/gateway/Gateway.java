@@ -58,13 +58,13 @@ public final class Gateway implements HttpServer.Handler {
         clientGateways = new ClientGateways(backend, inlets, largeParses, refusedSenders, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         control = new ControlEndpoint(backend, doorkeeper, quotas);
-        eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);
+        unknownNames = new UnknownNames(backend);
+        eventStreams = new EventStreams(backend, doorkeeper, quotas, unknownNames, metrics);
         Executor loop = backend.loop()::execute;
         selects = new SelectEndpoint(questions, doorkeeper, quotas, backend.loop(), loop);
         admission = new PostgresAdmission(doorkeeper, quotas, selects, control, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
-        unknownNames = new UnknownNames(backend);
     }
 
     /** Tokens and streams that none of these secrets signed stop working. */

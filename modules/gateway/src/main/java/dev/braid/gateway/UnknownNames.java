@@ -11,12 +11,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** A 404 makes a client give up, so it goes out only if no node knows better. Refusals share their questions to the catalog's members. */
 final class UnknownNames {
     private static final int MOST_WAITING = 256;
 
-    private record Waiting(Exchange exchange, HttpError refusal, Catalog catalog) {}
+    private record Waiting(Consumer<HttpError> reply, HttpError refusal, Catalog catalog) {}
 
     private final NodeView node;
     private final List<Waiting> waiting = new ArrayList<>();
@@ -27,9 +28,14 @@ final class UnknownNames {
     }
 
     void refuse(Exchange exchange, HttpError refusal) {
+        confirm(refusal, exchange::refuse);
+    }
+
+    /** Gives the refusal if it holds, and otherwise a 503. */
+    void confirm(HttpError refusal, Consumer<HttpError> reply) {
         Catalog own = node.findCatalog();
-        if (own == null || waiting.size() == MOST_WAITING) exchange.refuse(unsure(refusal));
-        else waiting.add(new Waiting(exchange, refusal, own));
+        if (own == null || waiting.size() == MOST_WAITING) reply.accept(unsure(refusal));
+        else waiting.add(new Waiting(reply, refusal, own));
         ask();
     }
 
@@ -42,7 +48,7 @@ final class UnknownNames {
             isAsking = false;
             for (Waiting each : asked) {
                 boolean holds = newest.isPresent() && lacksNoName(each.catalog, newest.get());
-                each.exchange.refuse(holds ? each.refusal : unsure(each.refusal));
+                each.reply.accept(holds ? each.refusal : unsure(each.refusal));
             }
             ask();
         });

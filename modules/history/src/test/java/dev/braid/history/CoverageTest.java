@@ -17,6 +17,8 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.job.Caps;
+import dev.braid.history.job.ValueType;
+import dev.braid.history.values.Texts;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.plan.QueryOptions;
@@ -301,6 +303,38 @@ class CoverageTest {
                 () -> "{\"rows\":[" + ("{\"k\":\"" + "x".repeat(1000) + "\"},").repeat(55_000) + "{\"k\":\"y\"}]}";
         cluster.start("a");
         assertThat(cluster.ask("a", "SELECT count(*), sum(length(k)) FROM t")).containsExactly("55001|55000001");
+    }
+
+    @Test
+    void aTablesColumnsKeepTheirNames() {
+        cluster.amend(List.of(table("t", "window_time BIGINT, window_row_ INET")), 0);
+        cluster.tablePage = () -> "{\"rows\":[{\"window_time\":2,\"window_row_\":\"10.0.0.1\"}]}";
+        cluster.start("a");
+        assertThat(
+                        cluster.ask(
+                                "a",
+                                "SELECT * FROM (VALUES (1), (2)) v(window_time) WHERE window_time IN (SELECT window_time FROM t)"))
+                .containsExactly("2");
+        assertThat(cluster.ask("a", "SELECT window_row_ <<= '10.0.0.0/8' FROM t"))
+                .containsExactly("t");
+    }
+
+    @Test
+    void aStreamsColumnKeepsANameThatOnlyItsFilesUse() {
+        stream("arrival_time BIGINT, arrival_time_ INET", 0, "\"arrival_time\": 7, \"arrival_time_\": \"10.0.0.1\"");
+        start();
+        assertThat(cluster.ask("a", "SELECT DISTINCT arrival_time, arrival_time_ <<= '10.0.0.0/8', late FROM s"))
+                .containsExactly("7|t|f");
+    }
+
+    @Test
+    void noTimeInATableFailsAQuestion() {
+        cluster.amend(List.of(table("t", "k BIGINT, at TIMESTAMP")), 0);
+        cluster.tablePage = () -> "{\"rows\":[{\"k\":1,\"at\":-9223372036854775},{\"k\":2,\"at\":9223372036854775}]}";
+        cluster.start("a");
+        assertThat(cluster.ask("a", "SELECT at FROM t ORDER BY k"))
+                .map(time -> Texts.read(ValueType.TIMESTAMPTZ, time))
+                .containsExactly("-9223372036854775000", "9223372036854775000");
     }
 
     private static KeyedTable table(String id, String columns) {

@@ -203,6 +203,25 @@ class KeepingTest {
     }
 
     @Test
+    void addressesStayAddressesWhenAReplacementLacksTheirColumn() throws Exception {
+        Query first = version(1, "target INET", START, MONTH);
+        try (var cluster = new TestCluster(directory, first)) {
+            cluster.rows = window -> window < START + 60 ? "[{\"target\":\"10.0.0.30\"}]" : "[{\"other\":1}]";
+            cluster.next = START + 60;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60));
+            Query ended = first.endingAt(START + 60, null);
+            Query second = version(2, "other BIGINT", START + 60, MONTH).succeeding(first, 0);
+            cluster.next = START + 60;
+            String question = "SELECT count(*) FROM pings WHERE target BETWEEN '10.0.0.5' AND '10.0.0.200'";
+            cluster.versions(ended, second);
+            assertThat(cluster.ask("a", question)).containsExactly("60");
+            cluster.versions(TextColumnKind.bequeath(ended, second, START));
+            assertThat(cluster.ask("a", question)).containsExactly("60");
+        }
+    }
+
+    @Test
     void aCutOffNodeAnswersOnlyFromAQueryThatStillGivesItWindowsOrSaysWhereThoseEnd() {
         try (var cluster = new TestCluster(directory, FIRST)) {
             cluster.next = START + 30;

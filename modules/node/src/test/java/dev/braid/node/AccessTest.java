@@ -110,6 +110,17 @@ class AccessTest {
     }
 
     @Test
+    void revokingATenantEndsItsNamedTokensToo() throws IOException {
+        for (String tenant : List.of("aurora", "Aurora Networks")) {
+            String named = token(
+                    Token.create("grafana", Role.READ, List.of(), Token.NEVER).limitedTo(List.of(), tenant));
+            assertThat(status("GET", WINDOWS, named)).isNotEqualTo(401);
+            node.onLoop(() -> node.member.revoke(TokenNames.ofTenant(tenant)));
+            assertThat(status("GET", WINDOWS, named)).isEqualTo(401);
+        }
+    }
+
+    @Test
     void onlyTheOperatorsCommandsGetInUntilTheCatalogIsKnownToBeCurrent() throws IOException {
         node.member.current = false;
         assertThat(status("GET", WINDOWS, READ)).isEqualTo(503);

@@ -92,6 +92,19 @@ class EventStreamTest {
     }
 
     @Test
+    void aNodeThatMayHaveMissedAQueryDoesNotDenyIt() throws IOException {
+        node.member.reachesMembers = false;
+        assertThat(node.call("GET", "/v1/windows?queries=other", READ, "").status())
+                .isEqualTo(503);
+        try (Wire wire = node.connect().request("GET", "/v1/windows?queries=other,slow:" + (first + 5), READ, "")) {
+            wire.replyHead();
+            for (int write = 0; write < 3; write++) assertThat(wire.chunk()).doesNotContain("event: end");
+            node.member.reachesMembers = true;
+            assertThat(wire.event("end")).contains("no query named other");
+        }
+    }
+
+    @Test
     void theQueriesOfOneStreamShareItsWrites() throws IOException {
         String queries = "slow:%d,same:%<d".formatted(first + 5);
         try (Wire wire = node.connect().request("GET", "/v1/windows?queries=" + queries, READ, "")) {

@@ -4,9 +4,8 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TextColumnKind;
-import dev.braid.frame.Field;
-import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.Type;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
@@ -30,11 +29,13 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -135,7 +136,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                         RawColumns.shown(stream.schema()),
                         List.of(),
                         Span.NEVER,
-                        Job.Relation.addressesIn(RawColumns.of(stream.schema()))));
+                        Job.Relation.addressesIn(RawColumns.withShownNames(stream.schema()))));
         // A list of all shows one of those that differ only in capitals.
         Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         relations.removeIf(relation -> !seen.add(relation.name()));
@@ -226,13 +227,20 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
 
     /** Files have texts, addresses and prefixes alike, so a column that has been several of those is text. */
     private static Map<String, ValueType> addressesOf(Past past) {
-        Schema columns = past.newest().plan().output();
-        Map<String, ValueType> addresses = Job.Relation.addressesIn(columns);
-        for (Query version : past.versions())
-            for (TextColumnKind then : TextColumnKind.upTo(version))
-                for (Field now : columns.fields())
-                    if (now.name().equalsIgnoreCase(then.name()) && now.type().kind() != then.kind())
-                        addresses.remove(now.name());
+        var kinds = new TreeMap<String, Type.Kind>(String.CASE_INSENSITIVE_ORDER);
+        for (Query version : past.versions().reversed())
+            for (TextColumnKind then : TextColumnKind.upTo(version).reversed())
+                kinds.merge(then.name(), then.kind(), (one, other) -> one == other ? one : Type.Kind.VARCHAR);
+        var addresses = new HashMap<String, ValueType>();
+        kinds.forEach((name, kind) -> {
+            if (kind == Type.Kind.VARCHAR) return;
+            // A column of another type now has the name.
+            boolean isDisplaced = past.newest().plan().output().fields().stream()
+                    .anyMatch(now ->
+                            now.name().equalsIgnoreCase(name) && now.type().kind() != kind);
+            addresses.put(
+                    isDisplaced ? name + "_varchar" : name, kind == Type.Kind.INET ? ValueType.INET : ValueType.CIDR);
+        });
         return addresses;
     }
 

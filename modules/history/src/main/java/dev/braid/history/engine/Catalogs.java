@@ -98,12 +98,10 @@ final class Catalogs {
     private static String declarationOf(Job.Relation table) {
         Job.Constraints constraints = table.constraints();
         String columns = table.columns().stream()
-                .map(column -> name(Scans.storedName(column.name())) + " " + column.type()
+                .map(column -> name(column.name()) + " " + column.type()
                         + (constraints.notNull().contains(column.name()) ? " NOT NULL" : ""))
                 .collect(joining(", "));
-        String key = constraints.key().stream()
-                .map(column -> name(Scans.storedName(column)))
-                .collect(joining(", "));
+        String key = constraints.key().stream().map(Database::name).collect(joining(", "));
         return "CREATE TABLE " + name(table.name()) + " (" + columns + ", PRIMARY KEY (" + key + "))";
     }
 

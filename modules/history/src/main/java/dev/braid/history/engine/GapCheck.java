@@ -1,5 +1,6 @@
 package dev.braid.history.engine;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a question that could read a window of results which the node lacks. Wherever it reads such a relation, the
@@ -29,9 +31,33 @@ record GapCheck(Database database, List<Job.Relation> relations) {
                 long due = relation.dueBefore();
                 if (reaches(database, reading, relation.awaited().since(due)) || !isUpToThePresent(reading, due))
                     throw behind(relation);
+                if (mayEndSooner(syntax, reading, relation)) throw boundedElsewhere(relation);
                 stale.put(relation.name(), relation.awaited().from());
             }
         return stale;
+    }
+
+    /** Whether a test of the time elsewhere in the question may end its span among the windows that are overdue. */
+    private boolean mayEndSooner(Syntax syntax, Reading reading, Job.Relation relation) {
+        Set<String> aliases = Reading.allIn(syntax).stream()
+                .filter(each -> relations.stream()
+                        .anyMatch(read ->
+                                read.kind() == Job.Kind.RESULTS && read.name().equalsIgnoreCase(each.name())))
+                .map(Reading::alias)
+                .collect(Collectors.toSet());
+        var tests = new TimeTests(syntax, aliases);
+        if (tests.hasUnknownBound) return true;
+        try {
+            for (JsonNode condition : tests.conditions) {
+                var bounded = new Reading(reading.table(), null, List.of(condition));
+                if (!isUpToThePresent(bounded, relation.dueBefore())
+                        && (tests.linksTimes || reaches(database, bounded, relation.awaited()))) return true;
+            }
+            return false;
+        } catch (SQLException _) {
+            // It tests an aggregate of the times.
+            return true;
+        }
     }
 
     /** A dashboard's present may have been in the second before. A report on the hour that has just ended takes all of that second. */
@@ -65,6 +91,13 @@ record GapCheck(Database database, List<Job.Relation> relations) {
                 "this node has no results of " + relation.name() + " from " + first
                         + " on; unless it has an allowed_lateness, `braid why-stale` says why. To do without, add: window_time < '"
                         + first + "'");
+    }
+
+    private static Unanswered boundedElsewhere(Job.Relation relation) {
+        return new Unanswered(
+                Cause.LACKS_A_SPAN,
+                behind(relation).getMessage()
+                        + ", in the SELECT whose FROM names it. The question tests that time elsewhere, so it may not run up to the present");
     }
 
     private static Unanswered lack(Job.Relation relation, Span gap) {

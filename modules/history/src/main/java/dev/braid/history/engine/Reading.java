@@ -45,8 +45,11 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
     /** Whether an expression has the same value wherever a row with the same values in these columns is. */
     boolean dependsOnlyOn(JsonNode node, Set<String> columns) {
         if (columnOf(node) instanceof String column) return columns.contains(column);
-        return ROW_WISE.contains(node.path("class").asText())
-                && node.valueStream().allMatch(child -> dependsOnlyOn(child, columns));
+        return isRowWise(node) && node.valueStream().allMatch(child -> dependsOnlyOn(child, columns));
+    }
+
+    static boolean isRowWise(JsonNode node) {
+        return ROW_WISE.contains(node.path("class").asText());
     }
 
     /** The name in lower case, if the node is one that may be a column of this relation. */
@@ -100,7 +103,7 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
         }
     }
 
-    private static List<JsonNode> conjuncts(JsonNode condition) {
+    static List<JsonNode> conjuncts(JsonNode condition) {
         if (!condition.isObject()) return List.of();
         if (!condition.path("type").asText().equals("CONJUNCTION_AND")) return List.of(condition);
         var all = new ArrayList<JsonNode>();

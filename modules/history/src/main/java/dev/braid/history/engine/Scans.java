@@ -109,9 +109,9 @@ final class Scans {
         return String.join(" UNION ALL BY NAME ", selects);
     }
 
-    /** A stream's files have none of the columns that windows have. */
+    /** Only results are shown with the columns that windows have. */
     static String nameIn(Job.Kind rows, String column) {
-        return rows == Job.Kind.RAW_ROWS ? column : storedName(column);
+        return rows == Job.Kind.RESULTS ? storedName(column) : column;
     }
 
     /** The name of a query's column in history, which must be neither one of history's own nor another column's. */

@@ -142,7 +142,8 @@ record Selection(Database database, @Nullable KeptDatabase kept, Job.Select job)
             case null -> null;
             case BigDecimal number -> number.toPlainString();
             case OffsetDateTime time ->
-                Long.toString(Math.multiplyExact(time.toEpochSecond(), 1_000_000) + time.getNano() / 1000);
+                // It came from a long. In the earliest second the product wraps round, and the sum wraps back.
+                Long.toString(time.toEpochSecond() * 1_000_000 + time.getNano() / 1000);
             case LocalDate date -> Long.toString(date.toEpochDay());
             case Timestamp _ ->
                 Texts.read(type, rows.getObject(column, LocalDateTime.class).toString());

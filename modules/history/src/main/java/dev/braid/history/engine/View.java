@@ -15,11 +15,12 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * A relation as a question sees it, with the columns of all its versions. No value is ever converted: an earlier column
@@ -56,9 +57,10 @@ final class View {
         String notes = String.join(", ", Scans.NOTES);
         String shown = switch (relation.kind()) {
             case RESULTS -> "*";
-            case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")";
+            case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")" + namesGivenBack(Scans::storedName);
             case RAW_ROWS ->
-                "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
+                "* EXCLUDE (" + RawColumns.ARRIVAL + ")" + namesGivenBack(RawColumns::fileNameOfShown) + ", "
+                        + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
         };
         List<Scans.Scan> scans = Scans.of(relation.kind(), relation.files(), relation.span(), spools);
         for (Scans.Scan scan : scans) {
@@ -71,7 +73,7 @@ final class View {
         String named = name(relation.name()) + " AS SELECT * FROM (" + Scans.union(parts) + ")";
         // In a view, the optimiser could try the question's expressions on others' rows, and an error would show them.
         if (relation.owner() instanceof Job.Owner(String column, String tenant))
-            database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.storedName(column)) + " = "
+            database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.nameIn(relation.kind(), column)) + " = "
                     + Database.text(tenant));
         else database.define(Syntax.folded(name(relation.name())), "CREATE OR REPLACE VIEW " + named);
         // Describing one row of nulls is far quicker, and all parts have just its columns.
@@ -80,15 +82,27 @@ final class View {
         return columns(isUniform ? parts.getFirst() : "FROM public." + name(relation.name()));
     }
 
+    /** A column that lost its name to one of the files' own would let a subquery take that name for the outer query's. */
+    private String namesGivenBack(UnaryOperator<String> inFiles) {
+        var names = new StringJoiner(", ", " RENAME (", ")").setEmptyValue("");
+        for (StoredColumn column : relation.columns())
+            if (!inFiles.apply(column.name()).equals(column.name()))
+                names.add(name(inFiles.apply(column.name())) + " AS " + name(column.name()));
+        return names.toString();
+    }
+
     private List<Dialect.Column> columns(String rows) throws SQLException {
-        var addresses = new HashMap<String, ValueType>();
+        var addresses = new TreeMap<String, ValueType>(String.CASE_INSENSITIVE_ORDER);
         relation.addresses().forEach((column, type) -> addresses.put(Scans.nameIn(relation.kind(), column), type));
         var columns = new ArrayList<Dialect.Column>();
         try (PreparedStatement statement = database.prepare(rows)) {
             ResultSetMetaData held = statement.getMetaData();
             for (int i = 1; i <= held.getColumnCount(); i++) {
                 String column = held.getColumnName(i);
-                ValueType kind = addresses.getOrDefault(column, ValueType.ofDuckDb(held.getColumnTypeName(i)));
+                String type = held.getColumnTypeName(i);
+                ValueType kind = type.equals("VARCHAR") && addresses.get(column) instanceof ValueType address
+                        ? address
+                        : ValueType.ofDuckDb(type);
                 boolean isNote = relation.kind() == Job.Kind.RESULTS && Scans.NOTES.contains(column);
                 // A row's place would tell of other tenants' rows.
                 if (isNote && relation.owner() != null && column.equals("window_row")) continue;

@@ -23,6 +23,7 @@ public final class Effort {
     public synchronized void cancel() {
         isCancelled = true;
         if (stopper != null) stopper.run();
+        stopper = null;
     }
 
     public synchronized void stopIfCancelled() {
@@ -38,8 +39,13 @@ public final class Effort {
     }
 
     public <T> T on(EngineProcess engine, Step<T> job) throws IOException, InterruptedException {
-        Runnable kill = () -> engine.kill(cancelled());
-        stoppedBy(kill, engine::awaitStart);
+        stopIfCancelled();
+        // One that is starting has cost the asker nothing yet, and the next question needs it.
+        engine.awaitStart();
+        Runnable kill = () -> {
+            workNanos += engine.startNanos();
+            engine.kill(cancelled());
+        };
         return counted(() -> stoppedBy(kill, job));
     }
 
@@ -57,7 +63,7 @@ public final class Effort {
         }
     }
 
-    /** How long engines have worked on it, apart from starting. */
+    /** How long engines have worked on it. Starting one counts only if a cancel has ended it. */
     public synchronized long workNanos() {
         return workNanos + (workingSinceNanos == null ? 0 : System.nanoTime() - workingSinceNanos);
     }

@@ -40,6 +40,8 @@ public final class EngineProcess {
     private final DataOutputStream jobs;
     private final DataInputStream replies;
     private volatile @Nullable Unanswered killedFor;
+    private final long createdNanos = System.nanoTime();
+    private long startNanos;
     private boolean started;
 
     EngineProcess(Caps caps) throws IOException {
@@ -107,13 +109,19 @@ public final class EngineProcess {
     }
 
     EngineProcess awaitStart() {
-        if (!started)
-            within(
-                    MOST_START_TIME,
-                    new Unanswered(Cause.BUSY, "this node has no CPU to spare for questions"),
-                    this::nextReply);
+        if (started) return this;
+        within(
+                MOST_START_TIME,
+                new Unanswered(Cause.BUSY, "this node has no CPU to spare for questions"),
+                this::nextReply);
+        startNanos = System.nanoTime() - createdNanos;
         started = true;
         return this;
+    }
+
+    /** How long it took to start, and so its successor will. */
+    long startNanos() {
+        return startNanos;
     }
 
     private WireReader exchange(Job job, Duration time, DoubleConsumer progress) {

@@ -83,6 +83,7 @@ final class ClientSession {
     }
 
     /** @param key with it another connection can cancel this one's question */
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is never preempted.
     void run(long key) throws IOException {
         try {
             greet(key);
@@ -93,6 +94,8 @@ final class ClientSession {
                 if (awaitsSync && type != 'S') continue;
                 awaitsSync = !attempt(type, message);
                 isPipelined = wire.hasInput();
+                // A client that never pauses would keep its carrier thread from other sessions and from alerts.
+                Thread.yield();
                 if (type == 'S' || type == 'Q') {
                     awaitsSync = isPipelined = false;
                     ready();

@@ -5,6 +5,7 @@ import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -34,6 +35,7 @@ record ClientStatement(List<String> tokens) {
     private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE = Pattern.compile("''|\\\\(.)", Pattern.DOTALL);
     private static final int MOST_OPERAND_TOKENS = 1000;
+    private static final int MOST_PATTERN_STEPS_PER_TOKEN = 8;
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype", "regproc");
     private static final Pattern ALIAS = Pattern.compile(
             "(?i)(?!(where|group|having|order|limit|offset|union|except|intersect|join|inner|left|right|full|cross|natural|on|using|with|window|fetch)$)\\w+");
@@ -147,6 +149,7 @@ record ClientStatement(List<String> tokens) {
             throw new Unanswered(Cause.BAD_SQL, "$" + parameterCount() + " has no value");
         if (withColumnsOfFunctions() instanceof ClientStatement respelled) return respelled.sql(arguments, settings);
         var sql = new StringBuilder();
+        Set<String> words = Set.copyOf(words());
         for (int at = 0; at < tokens.size(); ) {
             if (sql.length() > Questions.MOST_SQL_BYTES)
                 throw new Unanswered(Cause.TOO_COSTLY, "the statement is too long with its values");
@@ -159,7 +162,7 @@ record ClientStatement(List<String> tokens) {
                 // PostgreSQL counts these from 0.
                 sql.append(".indkey[1 + ");
                 at += 3;
-            } else if (spells(at, "json_build_object", "(") && words().contains("pg_sequence")) {
+            } else if (spells(at, "json_build_object", "(") && words.contains("pg_sequence")) {
                 sql.append("json_object");
                 at++;
             } else if (OBJECT_TYPES.contains(tokens.get(at).toLowerCase(Locale.ROOT))
@@ -169,7 +172,7 @@ record ClientStatement(List<String> tokens) {
             } else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
                 sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
-            } else if (spells(at, "current_setting", "(") && words().contains("amname")) {
+            } else if (spells(at, "current_setting", "(") && words.contains("amname")) {
                 // SQLAlchemy names this setting by a parameter.
                 sql.append("pg_access_method_setting");
                 at++;
@@ -184,16 +187,24 @@ record ClientStatement(List<String> tokens) {
     /** PostgreSQL's LIKE escapes with a backslash unless it is told otherwise, and neither scripts nor questions about the catalog do. */
     ClientStatement withEscapes(List<Argument> arguments) {
         var ends = new TreeSet<Integer>();
+        List<Boolean> valueEscapes = arguments.stream()
+                .map(argument -> String.valueOf(argument.text()).contains("\\"))
+                .toList();
+        var escaping = new BitSet();
+        for (int at = 0; at < tokens.size(); at++) {
+            int parameter = parameterOf(tokens.get(at));
+            boolean hasValue = parameter > 0 && parameter <= arguments.size();
+            escaping.set(
+                    at,
+                    hasValue ? valueEscapes.get(parameter - 1) : tokens.get(at).contains("\\"));
+        }
+        // Patterns may nest, so they share one allowance of steps.
+        int stepsLeft = MOST_PATTERN_STEPS_PER_TOKEN * tokens.size();
         for (int like = 0; like < tokens.size(); like++) {
             if (!spells(like, "like") && !spells(like, "ilike")) continue;
             int end = endOfOperand(like + 1);
-            boolean escapes = tokens.subList(like, end).stream()
-                    .map(token -> parameterOf(token) == 0 || parameterOf(token) > arguments.size()
-                            ? token
-                            : String.valueOf(
-                                    arguments.get(parameterOf(token) - 1).text()))
-                    .anyMatch(text -> text.contains("\\"));
-            if (escapes && !spells(end, "escape")) ends.add(end);
+            if ((stepsLeft -= end - like) < 0) throw patternTooLong();
+            if (!escaping.get(like, end).isEmpty() && !spells(end, "escape")) ends.add(end);
         }
         var respelled = new ArrayList<>(tokens);
         for (int end : ends.reversed()) respelled.addAll(end, List.of(BLANK, "ESCAPE", BLANK, "'\\'", BLANK));
@@ -213,9 +224,12 @@ record ClientStatement(List<String> tokens) {
             if (List.of(")", "]", "end").contains(token)) depth--;
             followsValue = isWord || token.length() > 1 || ")]".contains(token);
         }
-        if (end < tokens.size())
-            throw new Unanswered(Cause.TOO_COSTLY, "the pattern of a LIKE is too long an expression");
+        if (end < tokens.size()) throw patternTooLong();
         return end;
+    }
+
+    private static Unanswered patternTooLong() {
+        return new Unanswered(Cause.TOO_COSTLY, "the pattern of a LIKE is too long an expression");
     }
 
     /**

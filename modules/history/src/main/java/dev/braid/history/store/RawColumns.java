@@ -48,10 +48,29 @@ public final class RawColumns {
         return new Schema(List.copyOf(fields));
     }
 
+    /** The files' columns that questions see, under the names that they see. */
+    public static Schema withShownNames(Schema stream) {
+        return new Schema(of(stream).fields().stream()
+                .filter(field -> !List.of(OTHER_FIELDS, ARRIVAL).contains(field.name()))
+                .map(field -> isLikeAHiddenOne(field.name())
+                        ? new Field(
+                                field.name().substring(0, field.name().length() - 1), field.type(), field.nullable())
+                        : field)
+                .toList());
+    }
+
+    public static String fileNameOfShown(String column) {
+        return isLikeAHiddenOne(column) ? column + "_" : column;
+    }
+
+    private static boolean isLikeAHiddenOne(String column) {
+        return List.of(ARRIVAL, OTHER_FIELDS)
+                .contains(column.toLowerCase(Locale.ROOT).replaceFirst("_+$", ""));
+    }
+
     /** As questions see them. */
     public static List<StoredColumn> shown(Schema stream) {
-        var columns = new ArrayList<>(StoredColumn.of(of(stream)));
-        columns.removeIf(column -> List.of(OTHER_FIELDS, ARRIVAL).contains(column.name()));
+        var columns = new ArrayList<>(StoredColumn.of(withShownNames(stream)));
         columns.addAll(List.of(
                 new StoredColumn("site", "VARCHAR"),
                 new StoredColumn("region", "VARCHAR"),

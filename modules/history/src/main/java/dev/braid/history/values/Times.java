@@ -43,7 +43,13 @@ final class Times {
                 .atTime(whole(parts, 4), whole(parts, 5), whole(parts, 6))
                 .toEpochSecond(isZoned && parts.group(8) != null ? ZoneOffset.of(parts.group(8)) : ZoneOffset.UTC);
         double fraction = Double.parseDouble(Objects.requireNonNullElse(parts.group(7), "0"));
-        return Math.multiplyExact(seconds, SECOND) + (long) Math.rint(fraction * SECOND);
+        return micros(seconds, (long) Math.rint(fraction * SECOND));
+    }
+
+    /** The earliest times are in a second whose start no long can hold. */
+    private static long micros(long seconds, long more) {
+        int carry = seconds < 0 ? 1 : 0;
+        return Math.addExact(Math.multiplyExact(seconds + carry, SECOND), more - carry * SECOND);
     }
 
     private static int whole(Matcher parts, int group) {
