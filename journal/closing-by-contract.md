@@ -54,7 +54,7 @@ Seed 101155, one of the next 1,500, found another. A source that used a grace of
 Seeds 200965 and 201434, of the next 2,400, found a third. A probe restarted within the window of its crash, and the lease for its gap ended before its new run's next batch was due. The lease now starts by the newest batch in the window.
 Three more failed because the model didn't allow for trouble that begins while a window waits for others.
 
-At 583111f9 an earlier form of the draw failed 2 of its first 100 seeds. With all fixes, 4,000 fresh seeds from 300001 had no late batch and no wrong count. Two closed a window later than the model and its 300 ms of slack allow, both after an outage: 301171 by 2 ms, and 302339 by 256 ms. Neither has been traced.
+At 583111f9 an earlier form of the draw failed 2 of its first 100 seeds. With all fixes, 10,000 fresh seeds from 300001 had no late batch and no wrong count. Three closed a window later than the model and its 300 ms of slack allow, all after an outage: 301171 by 2 ms, 302339 by 256 ms and 305810 by 492 ms. None has been traced.
 
 ## What it costs
 
