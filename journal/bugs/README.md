@@ -803,6 +803,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - dotted-as-number-has-no-origin ([script](../../checks/regressions/senders/dotted-as-number-has-no-origin.md))
 - [duplicate-replies-count-as-pings](duplicate-replies-count-as-pings.md) ([script](../../checks/regressions/connectors/duplicate-replies-count-as-pings.md))
 - [empty-entry-drops-a-traceroute](empty-entry-drops-a-traceroute.md) ([script](../../checks/regressions/senders/empty-entry-drops-a-traceroute.md))
+- [expired-backlog-ends-the-agent](expired-backlog-ends-the-agent.md) ([script](../../checks/regressions/senders/expired-backlog-ends-the-agent.md))
 - [far-duplicates-count-as-pings](far-duplicates-count-as-pings.md) ([script](../../checks/regressions/connectors/far-duplicates-count-as-pings.md))
 - [fping-loop-counts-twice](fping-loop-counts-twice.md)
 - [full-spool-is-never-sent](full-spool-is-never-sent.md) ([script](../../checks/regressions/senders/full-spool-is-never-sent.md))

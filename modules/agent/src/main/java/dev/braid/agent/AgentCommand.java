@@ -199,7 +199,8 @@ public final class AgentCommand implements Tool {
             Schema sent = layout.sentSchema();
             var formats = new CopyOnWriteArrayList<Format>();
             var sender = new BatchSender(reached, site, input.stream(), sent, failoverMillis);
-            StreamWriter.Listener listener = progress.listener(sent, this::flushRoutes);
+            // Routes may have lost a withdrawal, which only a new run makes up for.
+            StreamWriter.Listener listener = progress.listener(sent, this::flushRoutes, !keepsNotes());
             if (listening != null && input.protocol() instanceof Protocol protocol)
                 messages = new Inbox(listening.receiver(protocol, reached.token()), directory);
             Runnable check = () -> columns.checkNoneIsLeftOut(sent, formats);
@@ -245,11 +246,15 @@ public final class AgentCommand implements Tool {
     private @Nullable String shownSite(SpoolDirectories spools, Nodes reached)
             throws IOException, InterruptedException {
         if (spools.rememberedSite() instanceof String remembered) return remembered;
-        boolean keepsNotes = kafka != null || listening != null || input.isRouting();
-        if (keepsNotes && spools.mayHaveOne()) return SiteQuestion.await(reached, input.stream(), progress::delayed);
+        if (keepsNotes() && spools.mayHaveOne()) return SiteQuestion.await(reached, input.stream(), progress::delayed);
         var question = SiteQuestion.ask(reached, input.stream());
         if (question.isAmbiguous()) throw question.trouble();
         return question.site();
+    }
+
+    /** Whether the spool directory also has notes of what was saved: offsets, requests or routes. */
+    private boolean keepsNotes() {
+        return kafka != null || listening != null || input.isRouting();
     }
 
     /** The JDK's way to it needs the name to resolve. */

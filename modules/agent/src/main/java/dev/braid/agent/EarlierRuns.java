@@ -28,7 +28,7 @@ record EarlierRuns(Nodes nodes, String stream, SendProgress progress, Consumer<S
         var saved = new AtomicLong();
         try {
             StreamWriter.Listener counter =
-                    progress.listener(Schema.parse(StreamWriter.lastColumns(leftovers.spool())), () -> {});
+                    progress.listener(Schema.parse(StreamWriter.lastColumns(leftovers.spool())), () -> {}, false);
             leftovers.send(nodes, stream, (batch, receipt) -> {
                 saved.addAndGet(receipt.saved());
                 counter.saved(batch, receipt);

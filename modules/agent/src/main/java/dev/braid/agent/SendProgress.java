@@ -32,6 +32,7 @@ final class SendProgress {
     private long saved;
     private long late;
     private long skipped;
+    private long lostBatches;
     private long notices;
     private long noticedAt;
     private long rejected;
@@ -111,7 +112,8 @@ final class SendProgress {
         };
     }
 
-    StreamWriter.Listener listener(Schema schema, Runnable onSaved) {
+    /** @param mayLoseBatches whether the input's later rows are right without a batch that is lost */
+    StreamWriter.Listener listener(Schema schema, Runnable onSaved, boolean mayLoseBatches) {
         return new StreamWriter.Listener() {
             @Override
             public void saved(Batch batch, Receipt receipt) {
@@ -123,16 +125,27 @@ final class SendProgress {
             public void delayed(IOException cause) {
                 SendProgress.this.delayed(cause);
             }
+
+            @Override
+            public boolean goesOnAfter(IOException loss) {
+                if (mayLoseBatches) lose(loss);
+                return mayLoseBatches;
+            }
         };
     }
 
     synchronized boolean everyRowCounts() {
-        return skipped == 0 && rejected == 0 && late == 0 && !gapped;
+        return skipped == 0 && rejected == 0 && late == 0 && lostBatches == 0 && !gapped;
     }
 
     synchronized void skip(String cause) {
         skipped++;
         notice("skipped " + cause);
+    }
+
+    private synchronized void lose(IOException loss) {
+        lostBatches++;
+        notice(String.valueOf(loss.getMessage()));
     }
 
     /** An input in the wrong format must not flood the log. */
@@ -168,6 +181,7 @@ final class SendProgress {
     synchronized String summary() {
         return read + " rows sent, " + saved + " saved" + (rejected == 0 ? "" : ", " + rejected + " rejected")
                 + (late == 0 ? "" : ", " + late + " late") + (skipped == 0 ? "" : ", " + skipped + " records skipped")
+                + (lostBatches == 0 ? "" : ", " + lostBatches + " batches set aside")
                 + (gapped ? ", and a gap where the feed failed" : "") + place.get();
     }
 

@@ -231,6 +231,20 @@ class AgentProcessTest {
     }
 
     @Test
+    void aDamagedFileInTheSpoolEndsNoPipe() throws Exception {
+        schema = Measurements.SCHEMA;
+        List<URI> addresses =
+                List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort()));
+        Path spool = new SpoolDirectories(directory, "measurements", "probe", addresses)
+                .claim(new SpoolSite("ams", addresses, false));
+        Files.writeString(spool.resolve("1-2.batch"), "torn");
+        assertThat(endInput(agent("{\"target\":\"::1\",\"rtt_us\":77}", "--format=jsonl")))
+                .isOne();
+        assertThat(saved).singleElement().asString().contains("77");
+        assertThat(directory.resolve("log")).content().contains("1-2.batch.refused", "1 batches set aside");
+    }
+
+    @Test
     void aRunSendsWhatAnotherSitesRunLeftToThatSite() throws Exception {
         schema = Measurements.SCHEMA;
         List<URI> addresses = List.of(

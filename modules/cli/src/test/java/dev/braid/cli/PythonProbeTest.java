@@ -271,7 +271,7 @@ class PythonProbeTest {
 
     @Test
     void aProxysBareRefusalCostsNoRow() throws Exception {
-        var refusals = new AtomicInteger(3);
+        var refusals = new AtomicInteger(25);
         start(node(exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             if (body.contains("18250") && refusals.getAndDecrement() > 0) {

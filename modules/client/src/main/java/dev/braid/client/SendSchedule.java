@@ -2,7 +2,9 @@ package dev.braid.client;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,7 @@ public final class SendSchedule<N, B> {
         final long until;
         final int bytes;
         final List<Offer<N, B>> open = new ArrayList<>(2);
+        final Set<N> declinedBy = new HashSet<>();
         int offers;
         long firstOfferMillis;
 
@@ -258,7 +261,9 @@ public final class SendSchedule<N, B> {
      * @param retryAfterMillis what the reply asked for, or zero
      */
     public void failed(Offer<N, B> offer, long nowMillis, boolean overloaded, long retryAfterMillis) {
-        boolean savedMeanwhile = close(offer) == null;
+        Pending batch = close(offer);
+        boolean savedMeanwhile = batch == null;
+        if (batch != null) batch.declinedBy.clear();
         if (overloaded) inFlightLimit = 1;
         else if (savedMeanwhile && targets.size() == 1) return;
         if (!(targetOf(offer) instanceof Target target)) return;
@@ -269,6 +274,14 @@ public final class SendSchedule<N, B> {
         long pause = Math.max(backoff, retryAfterMillis) + random.nextLong(1 + Math.min(backoff, 200));
         target.notBeforeMillis = Math.max(target.notBeforeMillis, nowMillis + pause);
         if (targets.stream().allMatch(each -> each.failures > 0)) failover.siteIsBusy();
+    }
+
+    /**
+     * Takes a refusal that says nothing against the node, which is free for other batches at once. This one goes to the others, and
+     * comes back only after one of them has failed.
+     */
+    void declined(Offer<N, B> offer) {
+        if (close(offer) instanceof Pending batch) batch.declinedBy.add(offer.node());
     }
 
     /** Comes before {@link #failed}. If another node has given the receipt meanwhile, the link was not at fault. */
@@ -314,7 +327,7 @@ public final class SendSchedule<N, B> {
         int first = targets.indexOf(preferred);
         for (int i = 0; i < targets.size(); i++) {
             Target target = targets.get((first + i) % targets.size());
-            if (isAsked(batch, target) && !mayAskAgain(batch)) continue;
+            if (batch.declinedBy.contains(target.node) || (isAsked(batch, target) && !mayAskAgain(batch))) continue;
             int sooner = best == null
                     ? -1
                     : Long.compare(

@@ -204,7 +204,9 @@ final class SourceQueue {
     private void failed(Offer<URI, Delivery> offer, Outcome.Failed failed) {
         Delivery delivery = offer.batch();
         List<URI> given = endpoint.nodes.addresses();
-        schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
+        // With a pause for each, a backlog would expire faster than it left.
+        if (failed.cause() instanceof RefusedException refusal && refusal.saysExpired()) schedule.declined(offer);
+        else schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
         delivery.tried.add(offer.node());
         if (failed.cause() instanceof RefusedException refusal) {
             delivery.refusals.put(offer.node(), refusal);

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a spool's files, in the {@link Backlog}'s order and a few at a time, and takes each out once it is saved or can never be. */
 final class SpoolSender implements AutoCloseable {
+    private static final long NEW_MILLIS = 5000;
+
     private final Spool spool;
     private final BatchSender sender;
     private final StreamWriter.Listener listener;
@@ -97,12 +99,21 @@ final class SpoolSender implements AutoCloseable {
             spool.noteMarks(sender.marks.header());
             spool.remove(file);
         } catch (MalformedException damaged) {
-            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
+            lose(new IOException("a spooled batch is damaged, and is now " + spool.setAside(file)));
         } catch (RefusedException refusal) {
             if (!refusal.blamesContent()) throw refusal;
-            failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
+            var loss = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
+            // A new batch that has expired shows a wrong clock, which all later ones would have too.
+            if (refusal.saysExpired() && System.currentTimeMillis() - SpoolFile.untilOf(file) > NEW_MILLIS) lose(loss);
+            else failure = loss;
         }
         spool.backlog.settle(turn);
+    }
+
+    private void lose(IOException loss) {
+        tell(() -> {
+            if (!listener.goesOnAfter(loss)) failure = loss;
+        });
     }
 
     private void sendCarried(List<Batch> parts) throws RefusedException, InterruptedException {

@@ -56,6 +56,11 @@ public final class StreamWriter implements AutoCloseable {
 
         /** An attempt failed. The writer goes on trying. */
         default void delayed(IOException cause) {}
+
+        /** A spooled batch is damaged, or has expired while it waited, and is set aside. Unless this says yes, the writer throws. */
+        default boolean goesOnAfter(IOException loss) {
+            return false;
+        }
     }
 
     private final BatchSender sender;

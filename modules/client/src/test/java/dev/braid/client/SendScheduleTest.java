@@ -53,6 +53,31 @@ class SendScheduleTest {
     }
 
     @Test
+    void aNodeThatFindsOneBatchExpiredGetsTheNextAtOnceButNotThatOne() {
+        for (int batch = 0; batch < 100; batch++) {
+            Offer<String, Integer> first = addBatch().getFirst();
+            schedule.declined(first);
+            Offer<String, Integer> second = due().getFirst();
+            assertThat(second.node()).isNotEqualTo(first.node());
+            schedule.declined(second);
+            schedule.remove(second.batch());
+        }
+    }
+
+    @Test
+    void aNodeThatHasDeclinedIsAskedAgainWhileTheOthersFail() {
+        Offer<String, Integer> first = addBatch().getFirst();
+        schedule.declined(first);
+        var asked = new ArrayList<String>();
+        for (int turn = 0; turn < 3; turn++) {
+            Offer<String, Integer> next = due().getFirst();
+            asked.add(next.node());
+            schedule.failed(next, now, false, 0);
+        }
+        assertThat(asked).contains(first.node());
+    }
+
+    @Test
     void oneBadNodeBehindAProxyPausesNothingButAnOutageDoes() {
         var proxy = new SendSchedule<String, Integer>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
         for (int batch = 0; batch < 10; batch++) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +120,44 @@ class SpoolTest {
             assertThat(site.rows()).hasSize(21);
             assertThat(site.stamps().get(2L)).isGreaterThanOrEqualTo(end);
         }
+    }
+
+    /** With a pause after each refusal, these took longer than a writer waits when it closes. */
+    @Test
+    void aWriterThatMayGoOnGetsPastBatchesThatHaveExpiredOrAreDamaged() throws Exception {
+        long kept = System.currentTimeMillis() - HOUR_MILLIS;
+        try (var spool = new Spool(directory, SCHEMA)) {
+            for (long from = kept - 1500; from <= kept; from++) spool.add(cut(from, from + 1, 1, "probe"));
+        }
+        Files.write(Spool.unsentIn(directory).getFirst(), new byte[] {1});
+        var named = new CopyOnWriteArrayList<String>();
+        try (var site = new MockSite()) {
+            site.saves = batch -> batch.from() >= kept;
+            site.refusalStatus = 422;
+            site.error = "it is older than what the site keeps";
+            try (var writer = site.writer(directory, goingOn(named))) {
+                writer.add("192.0.2.7", 2);
+            }
+            assertThat(site.rows()).containsExactlyInAnyOrder("probe 1", "probe 2");
+            assertThat(named).hasSize(1500).allMatch(message -> message.endsWith(".refused"));
+
+            site.saves = _ -> false;
+            StreamWriter withASlowClock = site.writer(directory, goingOn(named));
+            withASlowClock.add("192.0.2.7", 3);
+            assertThatThrownBy(withASlowClock::close).hasMessageContaining("older than");
+        }
+    }
+
+    private static StreamWriter.Listener goingOn(List<String> named) {
+        return new StreamWriter.Listener() {
+            @Override
+            public void saved(Batch batch, Receipt receipt) {}
+
+            @Override
+            public boolean goesOnAfter(IOException loss) {
+                return named.add(loss.getMessage());
+            }
+        };
     }
 
     @Test
