@@ -48,6 +48,15 @@ They had the present time, so no archive could bring a route back.
 
 So the agent keeps a time for each route of each session: 8 bytes, where it had a bit. Its log gets an entry for each announcement with a newer time, and not just for each new route. Routes that 0.7 logged have no time, and are withdrawn in the present.
 
+A session's end may have only its second, where announcements have fractions. It then withdraws that second's routes too, at their own times.
+
+## On real nodes
+
+[input-order.py](../checks/campaigns/input-order.py) pipes 12,000 drawn rows through three runs of an agent, and checks two tables: live, after all nodes were killed, from the past, and in `braid run` on an export.
+With one seed, 0.7 had 320 of 1,995 keys wrong in each, and this design none.
+
+One case is left. A row that an agent of 0.7 saved has only its moved `ts`, so it beats a later row of its key whose own time is before that. That needs both within 5 s, on either side of the agent's upgrade. It lasts until the key's next row.
+
 ## Costs
 
 1.5 million route changes of 475,000 keys, with own times spread over a second. Each time is a thread's CPU, the best of five passes, in two alternating runs on a machine with more work than cores.

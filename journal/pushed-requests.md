@@ -57,6 +57,19 @@ Prometheus stores a sample that has its own time once, but sends it after every 
 This is a bounded memory of keys, like the one that [failed for order](input-order.md). It differs in being stored with each parcel's outcome, in the same sync, and in holding 1.5 to 3 million series. Beyond those, or with a lost spool, a repeat counts again.
 The old number of a series was built on `String.hashCode`, which is the same for `Aa` and `BB`. That cost a millisecond then, and would now lose a sample, so the hash is new. It has the value and OTLP's nanoseconds too, so that only a true repeat is dropped.
 
+## What those cost
+
+`push.py prometheus`, with eight senders, alternating with release 0.7 on a machine whose load was about three times its cores. The later build also has [the rows' order](input-order.md), and [covers only read time](covering-read-time.md).
+
+| Rows a second, and µs of CPU for each | 0.7 | Now |
+| --- | --- | --- |
+| With every value checked twice | 185,000 (3.9), 147,000 (4.5) | 128,000 (5.9), 150,000 (5.1) |
+| Texts checked once | 158,000 (3.9), 174,000 (3.8), 232,000 (3.4) | 132,000 (5.0), 117,000 (5.5), 150,000 (5.2) |
+| **Addresses too** | 185,000 (4.0), 176,000 (3.9), 167,000 (3.7) | 140,000 (5.0), 140,000 (4.7), 149,000 (4.7) |
+| OTLP, measured only with the first | 149,000 (5.4), 152,000 (4.6) | 155,000 (5.0), 141,000 (5.3) |
+
+So remote write is a fifth slower. I expected the new hash to be the cost, but it had 3% of a profile's samples. The second check of each row had 17% at first, and finding and storing each series' last samples about 15%.
+
 ## Bounds
 
 - 8 MiB of OTLP can be four million empty messages, each of which the library makes an object. So the fields are counted first, by the library's own descriptors.

@@ -7,3 +7,4 @@
 | One call in `ParcelWriterTest` | A further argument | `Parcel.settle` takes the present time. |
 | `benchmarks/collectors/push.py` | Each sender has its own series | Two that sent in one millisecond would now be repeats, and cost less. |
 | `FeedsTest.aTracerouteGivesARowForEachPacketThatWasSent` | Its input has an empty entry too | It must give the same rows. |
+| `PushedRequestsTest.soDoesARepeatWhoseFirstTryHadNoReceipt` | It has a second bad sample | That one is found only when it is packed, which a run after a kill must do again. |

@@ -329,6 +329,21 @@ class FeedsTest {
     }
 
     @Test
+    void aSessionThatEndsInAWholeSecondWithdrawsTheRoutesOfThatSecondAndNoLaterOnes() throws Exception {
+        var sessions = new RouteTable();
+        var changes = new RouteChanges(sessions, true);
+        changes.keepTimes(true);
+        var times = new ArrayList<Object>();
+        new BgpDump(new TextValues(null, ZoneOffset.UTC, true), changes, false)
+                .read(new BufferedReader(new StringReader("""
+                        BGP4MP_ET|1171158060.500000|A|::1|1|10.0.0.0/8|1|IGP
+                        BGP4MP|1171158099|A|::1|1|11.0.0.0/8|1|IGP
+                        BGP4MP|1171158060|STATE|::1|1|6|1""")), row -> times.add(row.getFirst()));
+        assertThat(times).endsWith(1171158060500L, 1171158060000L);
+        assertThat(sessions.of("::1")).containsExactly(new BgpRoute(NetText.prefix("11.0.0.0/8"), ""));
+    }
+
+    @Test
     void aStreamWithoutPeersStillGetsItsChangesInOrder() throws Exception {
         Set<Long> stamps = ConcurrentHashMap.newKeySet();
         Run run = sendRoutes(batch -> {

@@ -107,7 +107,10 @@ class PushedRequestsTest {
     @ValueSource(booleans = {false, true})
     void soDoesARepeatWhoseFirstTryHadNoReceipt(boolean killed) throws Exception {
         start();
-        byte[] request = request(point("a", System.currentTimeMillis(), 1), point(null, System.currentTimeMillis(), 1));
+        byte[] request = request(
+                point("a", System.currentTimeMillis(), 1),
+                point(null, System.currentTimeMillis(), 1),
+                point("long".repeat(20_000), System.currentTimeMillis(), 1));
         withholdsReceipts = true;
         while (saved().isEmpty()) assertThat(post(request).statusCode()).isEqualTo(503);
         if (killed) agent.destroyForcibly().waitFor();
@@ -115,7 +118,7 @@ class PushedRequestsTest {
         if (killed) start();
         assertThat(skippedOf(request(point("b", System.currentTimeMillis(), 1))))
                 .isZero();
-        assertThat(skippedOf(request)).isOne();
+        assertThat(skippedOf(request)).isEqualTo(2);
         assertThat(saved()).containsExactly("a 1", "b 1");
     }
 

@@ -5,6 +5,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.wire.Windows;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -171,7 +172,13 @@ public final class Parcel {
         if (!isLate && recent != null) recent.addAt(stamp, values, source, key, position);
         else if (isLate || !recentAreSaved)
             late.add(carrier + (isLate ? "." : "+") + Windows.of(ownMillis) % CARRIERS, values, source, key, position);
-        else return false;
+        else {
+            // A bad row must throw again, since it is not among those that are saved.
+            var row = new ArrayList<@Nullable Object>(values);
+            row.addFirst(stamp);
+            RowValues.append(new Rows(sender.schema), row);
+            return false;
+        }
         return true;
     }
 

@@ -52,12 +52,7 @@ final class BatchColumns {
         if (order == null) {
             skipLongs(in, count);
             skipLongs(in, count);
-            return;
-        }
-        long[] ownMillis = new long[count], places = new long[count];
-        readLongs(in, ownMillis, 0, count);
-        readLongs(in, places, 0, count);
-        for (int row = 0; row < count; row++) order.set(first + row, ownMillis[row], places[row]);
+        } else order.read(in, first, count);
     }
 
     private static void skipToColumns(WireReader in, int count) {
@@ -195,7 +190,7 @@ final class BatchColumns {
         out.signedVarint(least).u8(width).packed(values, count, least, width);
     }
 
-    private static void readLongs(WireReader in, long[] values, int first, int count) {
+    static void readLongs(WireReader in, long[] values, int first, int count) {
         long least = in.signedVarint();
         int width = in.u8();
         if (width < 1 || width > 8) throw new MalformedException("a column has values of " + width + " bytes");

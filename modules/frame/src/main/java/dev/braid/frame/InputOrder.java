@@ -1,6 +1,7 @@
 package dev.braid.frame;
 
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
 import java.util.Arrays;
 
 /**
@@ -36,20 +37,37 @@ public final class InputOrder {
     }
 
     public void set(int row, long own, long place) {
-        if (place < NONE || (place == NONE ? own != 0 : !RowSieve.isTime(own)))
-            throw new MalformedException("a row's order must be a time and a place above 0");
+        check(own, place);
         if (row >= end) {
             if (place == NONE) return;
-            if (row >= places.length) {
-                ownMillis = Arrays.copyOf(ownMillis, Math.max(16, row + row / 2));
-                places = Arrays.copyOf(places, ownMillis.length);
-            }
-            Arrays.fill(ownMillis, end, row, 0);
-            Arrays.fill(places, end, row, NONE);
-            end = row + 1;
+            extendTo(row + 1);
         }
         ownMillis[row] = own;
         places[row] = place;
+    }
+
+    /** Decodes the order of so many rows, in place, since a batch may have a million. */
+    void read(WireReader in, int first, int count) {
+        extendTo(first + count);
+        BatchColumns.readLongs(in, ownMillis, first, count);
+        BatchColumns.readLongs(in, places, first, count);
+        for (int row = first; row < first + count; row++) check(ownMillis[row], places[row]);
+    }
+
+    private static void check(long own, long place) {
+        if (place < NONE || (place == NONE ? own != 0 : !RowSieve.isTime(own)))
+            throw new MalformedException("a row's order must be a time and a place above 0");
+    }
+
+    private void extendTo(int rows) {
+        if (rows <= end) return;
+        if (rows > places.length) {
+            ownMillis = Arrays.copyOf(ownMillis, Math.max(rows, 16 + end + end / 2));
+            places = Arrays.copyOf(places, ownMillis.length);
+        }
+        Arrays.fill(ownMillis, end, rows, 0);
+        Arrays.fill(places, end, rows, NONE);
+        end = rows;
     }
 
     public void truncate(int rows) {

@@ -114,7 +114,11 @@ public final class RouteChanges {
     void resetSession(long millis, String peer, Format.Sink sink) throws IOException {
         if (!withPeer) return;
         sink.change(millis, rows -> {
-            for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, rows);
+            for (BgpRoute route : sessions.of(peer)) {
+                // A change of state may have only its second, where announcements have fractions.
+                long announced = sessions.timeOf(peer, route);
+                withdraw(announced - announced % 1000 == millis ? announced : millis, peer, route, rows);
+            }
         });
     }
 
