@@ -45,3 +45,17 @@ A guess counts only if the text then scans and gives the very columns that the s
 
 A replacement is planned on the present columns, so that `SELECT *` picks up new ones. If that would empty a table, it is planned without the gained columns that it doesn't name, and that plan is taken if its output is the same.
 Otherwise such a reader could never have been mended.
+
+## Checks
+
+`DrawnStepsTest` takes a drawn stack of readers through six of an operator's steps, with a retention of a minute. A seed takes about 15 s of one core.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| 0.7 | 6 | 4 |
+| With the rules above | 120 | 1: [the reader that waited](bugs/waiting-reader-stops-at-an-upgrade.md) |
+| With that fixed | 47 | 1, through the check itself: it looked for a late batch only once the log had expired |
+
+Both of those seeds now pass. Its upgrades are full stops, since the simulator's live switch converts nothing.
+
+`readers-upgrade.py` took a running 0.7 to 0.8 on real processes, once, with inputs that had gained and lost columns, a retired site and a dead node. All 3,468 windows equalled the receipts, and the backup restored the same plans.

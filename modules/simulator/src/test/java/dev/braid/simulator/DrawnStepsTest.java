@@ -8,6 +8,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.Layer;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
@@ -94,6 +95,9 @@ class DrawnStepsTest extends OutageScenario {
         }
         LOG.info("{}", script);
         start(seed, 4, script.toString());
+        // A source's first batch may be late, and its log is gone by the end.
+        var arrivals = new ArrivalWatch(cluster, sources);
+        arrivals.start();
         obey("PUT retention", "{\"retention_s\": 60}");
         for (int step = 0; step < 6; step++) {
             int kind = random.nextInt(8);
@@ -114,7 +118,7 @@ class DrawnStepsTest extends OutageScenario {
         run(45);
         await(120, () -> consoles.stream().noneMatch(Console::isLagging));
         sources.forEach(SimulatedSource::stop);
-        checkResults();
+        checkResults(arrivals);
     }
 
     private static String base(String name, String extra) {

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
@@ -140,8 +141,12 @@ class OutageScenario {
 
     /** Holds every window against a run without faults over the sites that it counts. */
     void checkResults() {
+        checkResults(new ArrivalWatch(cluster, sources));
+    }
+
+    void checkResults(ArrivalWatch arrivals) {
         consoles.forEach(Console::close);
         run(10);
-        new ResultCheck(cluster, sources, deliveries).run(expired);
+        new ResultCheck(cluster, sources, deliveries, arrivals).run(expired);
     }
 }
