@@ -80,7 +80,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [order-of-changes](order-of-changes.md) | Dating a table's changes through pauses and cuts; deletions; dropped tables |
 | [keyed-tables](keyed-tables.md) | Where tables with a primary key live, and how their changes are ordered |
 | [table-indexes](table-indexes.md) | Tables that cost only their changes, divided by address |
-| [priorities](priorities.md), [query-memory](query-memory.md), [heap-shares](heap-shares.md) | What gives way when a node runs short |
+| [priorities](priorities.md), [query-memory](query-memory.md), [heap-shares](heap-shares.md), [old-pages](old-pages.md) | What gives way when a node runs short |
 | [incidents](incidents.md) | The example query `incidents` |
 
 ## Replicas and results

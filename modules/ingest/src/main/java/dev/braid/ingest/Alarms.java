@@ -37,7 +37,7 @@ final class Alarms {
             found.add(
                     "ingest-disk-stuck",
                     trio,
-                    "A write to the log of " + trio + " has not ended for over 5 s.",
+                    "A write to the log of " + trio + " has not ended for over 5 s, or too much waits for it.",
                     "This node refuses batches, and holds no second copies.",
                     "Check this node's disk. The node recovers by itself once the disk answers.");
         else if (member.core.admission.isFull())
@@ -66,6 +66,13 @@ final class Alarms {
                                 + member.peers.other(peer).id() + " is not here to agree to its return.",
                         "The site saves nothing, and results are stale.",
                         "Start " + member.peers.other(peer).id() + ", on an empty disk if need be, or replace it.");
+        if (member.saving.stamper.isFull())
+            found.add(
+                    "ingest-keys-full",
+                    trio,
+                    "The idempotency keys of the last five minutes fill their share of the heap.",
+                    "Requests with a new key get 429.",
+                    "Send more rows in each request, or give the members of " + trio + " larger heaps.");
         if (member.recovering.recovery.hasLostHistory()) {
             found.add(
                     "ingest-history-lost",

@@ -137,8 +137,8 @@ final class MemberSaving {
     }
 
     void opened(TrioPeer peer) {
-        copies[peer.slot()] = new Copies(
-                peer, core.admission, core.transfers, core.store.log(), core.disputes, core.agreement::onTimeFrom);
+        copies[peer.slot()] =
+                new Copies(peer, core.admission, core.transfers, core.store, core.disputes, core.agreement::onTimeFrom);
     }
 
     void endCopies(TrioPeer peer) {

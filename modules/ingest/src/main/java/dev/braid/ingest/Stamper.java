@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.KeyedRequests.Counted;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
@@ -8,6 +9,7 @@ import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.OldPages;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives rows that came with no time the site's, in a window that counts them. A try that turns out late counts nowhere,
@@ -35,6 +38,7 @@ final class Stamper {
     /** Bounds the seals that a request has to wait for after a long outage. */
     private static final long MOST_KEY_WINDOWS = 1800;
 
+    private static final int KEYS_HEAP_DIVISOR = 8;
     private static final int MOST_TIMED_OUT = 16_384;
     private static final long POLL_NANOS = 10_000_000;
     private static final long TIMEOUT_NANOS = 2_800_000_000L;
@@ -45,16 +49,14 @@ final class Stamper {
         void save(Batch batch, Consumer<SaveOutcome> reply);
     }
 
-    private record Counted(long window, Digest key) {}
-
     private final Loop loop;
     private final Store store;
     private final TrioPeers peers;
     private final Ledger ledger;
     private final Fetcher fetcher;
 
-    /** The window that counted each request with a key, oldest first. It is filled only when such a request asks. */
-    private final LinkedHashMap<Long, Counted> countedIn = new LinkedHashMap<>();
+    /** It is filled only when a request with a key asks. */
+    private final KeyedRequests counted = new KeyedRequests();
 
     /** The first unsealed window in each of the last seconds, oldest first. */
     private final ArrayDeque<Long> frontiers = new ArrayDeque<>();
@@ -63,6 +65,7 @@ final class Stamper {
     private final LinkedHashMap<Long, Long> firstArrivals = new LinkedHashMap<>();
 
     private long indexedBefore;
+    private boolean awaitsPage;
 
     Stamper(Loop loop, Store store, TrioPeers peers, Ledger ledger, Fetcher fetcher) {
         this.store = store;
@@ -76,6 +79,16 @@ final class Stamper {
     void noteFrontier() {
         frontiers.add(ledger.sealedBefore());
         if (frontiers.size() > KEY_WINDOWS) frontiers.remove();
+        counted.forgetBefore(oldestRemembered());
+    }
+
+    long heapBytes() {
+        return counted.bytes();
+    }
+
+    /** A key is never forgotten early, or its request could count twice. So new ones are refused. */
+    boolean isFull() {
+        return counted.bytes() > store.heapShare().partOfHeap(KEYS_HEAP_DIVISOR);
     }
 
     void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
@@ -117,25 +130,39 @@ final class Stamper {
         else reply.run();
     }
 
-    /** Reads a page's worth of the seals that it hasn't yet, and says whether those were all. */
-    private boolean indexSeals() {
+    private long oldestRemembered() {
         long remembered = Math.clamp(
                 frontiers.isEmpty() ? Long.MAX_VALUE : frontiers.getFirst(),
                 ledger.sealedBefore() - MOST_KEY_WINDOWS,
                 ledger.sealedBefore() - KEY_WINDOWS);
-        long oldest = Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), remembered);
-        indexedBefore = Math.max(indexedBefore, oldest);
-        while (!countedIn.isEmpty() && countedIn.firstEntry().getValue().window < oldest) countedIn.pollFirstEntry();
+        return Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), remembered);
+    }
+
+    /** Reads the seals that it hasn't yet, as far as their page is in memory, and says whether those were all. */
+    private boolean indexSeals() {
+        indexedBefore = Math.max(indexedBefore, oldestRemembered());
         for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {
+            if (!hasPage(Page.of(indexedBefore))) return false;
             Seal seal = ledger.seal(indexedBefore);
             if (seal == null) {
                 fetcher.wantSeal(indexedBefore);
                 return false;
             }
-            for (Digest key : seal.batches().keys())
-                if (Label.isStampedOnce(key, indexedBefore)) countedIn.put(key.high(), new Counted(indexedBefore, key));
+            counted.add(indexedBefore, seal.batches().keys());
         }
         return indexedBefore == ledger.sealedBefore();
+    }
+
+    /** If not, indexing goes on once it has. */
+    private boolean hasPage(long page) {
+        if (store.oldPages().hasOutline(page)) return true;
+        if (awaitsPage) return false;
+        awaitsPage = true;
+        store.oldPages().withOutlines(page, page, OldPages.FOR_SAVING, () -> {
+            awaitsPage = false;
+            indexSeals();
+        });
+        return false;
     }
 
     private final class Keyed {
@@ -147,9 +174,12 @@ final class Stamper {
         private long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
         private final long earliestWindow;
         private long triedWindow;
+        /** No earlier seal has it. */
+        private long searchedBefore;
         /** The first try of a large batch takes as long as its pieces do. */
         private boolean copyingPieces;
 
+        private boolean readsPage;
         private boolean answered;
 
         Keyed(String stream, Batch keyed, Saver saver, Consumer<SaveOutcome> reply) {
@@ -169,12 +199,7 @@ final class Stamper {
             if (answered) return;
             if (copyingPieces) deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
             else if (indexSeals()) {
-                Counted counted = ids.stream()
-                        .map(countedIn::get)
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null);
-                if (counted != null) answerAs(counted);
+                if (findCounted() instanceof Counted before) answerAs(before);
                 else if (!batch.kin().onlyIfSaved()) tryFirstUnsealed();
                 else if (ledger.sealedBefore() > arrivalWindow) answer(new SaveOutcome.Overlaps(0));
             }
@@ -183,22 +208,43 @@ final class Stamper {
             else timeOut();
         }
 
+        private @Nullable Counted findCounted() {
+            long oldest = Math.max(searchedBefore, oldestRemembered());
+            for (long id : ids) if (counted.find(id, oldest) instanceof Counted before) return before;
+            searchedBefore = indexedBefore;
+            return null;
+        }
+
         private void timeOut() {
             firstArrivals.putLast(ids.getFirst(), earliestWindow);
             if (firstArrivals.size() > MOST_TIMED_OUT) firstArrivals.pollFirstEntry();
             answer(new SaveOutcome.Unavailable("the site's present window is not sealed yet"));
         }
 
-        private void answerAs(Counted counted) {
-            var stub = new Stub(store.shard(), counted.window, counted.key, peers.serials);
-            var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window), stub);
+        private void answerAs(Counted before) {
+            var stub = new Stub(store.shard(), before.window(), before.key(), peers.serials);
+            var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(before.window()), stub);
             if (batch.request() == null) answer(receipt);
-            else if (store.find(counted.window, counted.key) instanceof Entry entry
+            else if (!store.oldPages().hasWhole(Page.of(before.window()))) awaitPage(before);
+            else if (store.find(before.window(), before.key()) instanceof Entry entry
                     && store.content(entry) instanceof Content held) answer(receipt.of(store.batch(held), batch));
-            else fetcher.want(counted.window, List.of(counted.key));
+            else fetcher.want(before.window(), List.of(before.key()));
+        }
+
+        private void awaitPage(Counted before) {
+            if (readsPage) return;
+            readsPage = true;
+            store.oldPages().withWhole(Page.of(before.window()), OldPages.FOR_SAVING, () -> {
+                readsPage = false;
+                if (!answered) answerAs(before);
+            });
         }
 
         private void tryFirstUnsealed() {
+            if (triedWindow == 0 && isFull()) {
+                answer(new SaveOutcome.Overloaded("too many idempotency keys have come in the last five minutes"));
+                return;
+            }
             long window = ledger.sealedBefore();
             if (window < earliestWindow || window < ledger.closedBefore() || window == triedWindow) return;
             copyingPieces = triedWindow == 0 && batch.size() > Content.LARGE_BYTES;

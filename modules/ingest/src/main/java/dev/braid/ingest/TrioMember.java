@@ -260,7 +260,7 @@ final class TrioMember implements TrioPeer.Handler {
     void servePeer(NodeId from, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
         switch (request) {
             case COMPARE -> reply.accept(pages.compare(in, recovering.history.canVouch()));
-            case LIST -> reply.accept(pages.list(in));
+            case LIST -> pages.list(in, reply);
             case PULL -> pages.pull(in, reply);
             case FENCE -> recovering.fencing.answer(from, reply);
             case PIECE -> {
@@ -430,7 +430,7 @@ final class TrioMember implements TrioPeer.Handler {
     }
 
     private void countIndex() {
-        if (!retired) indexRoom.set(store.heapBytes() + core.roster.heapBytes());
+        if (!retired) indexRoom.set(store.heapBytes() + core.roster.heapBytes() + saving.stamper.heapBytes());
     }
 
     private void check() {

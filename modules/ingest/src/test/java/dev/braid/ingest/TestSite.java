@@ -21,7 +21,10 @@ import dev.braid.frame.Type;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.transport.OverlayRelay;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
+import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -43,6 +46,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -120,6 +124,7 @@ final class TestSite {
     final long[] heapBytes;
 
     private final Map<Integer, ArrayDeque<Long>> unparsed = new HashMap<>();
+    private final Map<String, Long> counts = new HashMap<>();
     private boolean hasStarted;
     private final Map<Integer, Loop> loops = new HashMap<>();
     private final Set<Integer> cutFromClients = new HashSet<>();
@@ -146,7 +151,7 @@ final class TestSite {
                 running.put(
                         index,
                         new TrioIngest(
-                                platform,
+                                counting(platform),
                                 ids.get(index),
                                 new OverlayRelay(platform.loop(), wires.messenger(ids.get(index)))::forLoop,
                                 retentionBytes));
@@ -483,6 +488,33 @@ final class TestSite {
         return running.values().stream()
                 .filter(node -> node.trios().getFirst().awaitsALease())
                 .count();
+    }
+
+    /** A counter's sum over all nodes and their runs. */
+    long counted(String metric) {
+        return counts.getOrDefault(metric, 0L);
+    }
+
+    long heldBytes(int node, HeapUse use) {
+        return loops.get(node).heap().heldBytes(use);
+    }
+
+    private Platform counting(Platform platform) {
+        var metrics = new Metrics() {
+            @Override
+            public Counter counter(String name, String help, String... labels) {
+                return amount -> counts.merge(name, amount, Long::sum);
+            }
+
+            @Override
+            public void gauge(String name, String help, DoubleSupplier value, String... labels) {}
+
+            @Override
+            public Timing timing(String name, String help, String... labels) {
+                return _ -> {};
+            }
+        };
+        return new Platform(platform.loop(), platform.network(), platform.disk(), metrics, platform.host());
     }
 
     List<String> warnings(int node) {

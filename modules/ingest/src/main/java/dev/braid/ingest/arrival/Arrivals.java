@@ -6,6 +6,7 @@ import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Notice;
+import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -108,7 +109,11 @@ public final class Arrivals {
 
         void load(long next) {
             if (next < checkedBefore) reply.accept(List.copyOf(arrived.values()));
-            else if (index.noticesIn(next) instanceof List<Entry> notices)
+            else store.oldPages().withWhole(Page.of(next), priority, () -> list(next));
+        }
+
+        private void list(long next) {
+            if (index.noticesIn(next) instanceof List<Entry> notices)
                 load(
                         next,
                         notices.stream()

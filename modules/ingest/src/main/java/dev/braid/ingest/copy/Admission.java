@@ -47,6 +47,7 @@ public final class Admission {
     private long touched;
 
     private boolean full;
+    private boolean isFarBehind;
     private boolean wasRefusing;
     private boolean lendsHeadroom;
     private long otherShardsBytes;
@@ -68,9 +69,9 @@ public final class Admission {
         return full;
     }
 
-    /** Whether a sync has run for so long that the disk can't be counted on. */
+    /** Whether a sync has run for so long, or so much waits for one, that the disk can't be counted on. */
     public boolean isStuck() {
-        return ticksInSync >= STUCK_TICKS;
+        return ticksInSync >= STUCK_TICKS || isFarBehind;
     }
 
     public boolean isRefusing() {
@@ -105,6 +106,7 @@ public final class Admission {
         Log log = store.log();
         ticksInSync = log.isSyncing() && log.syncs() == syncsSeen ? ticksInSync + 1 : 0;
         syncsSeen = log.syncs();
+        isFarBehind &= store.isDiskBehind();
         if (full && leavesHeadroom(LEAST_ROOM_BYTES) && log.hasRoomForBatch(LEAST_ROOM_BYTES)) full = false;
         boolean recovered = wasRefusing && !isRefusing();
         wasRefusing = isRefusing();
@@ -251,6 +253,7 @@ public final class Admission {
     }
 
     boolean hasRoom(int bytes, @Nullable Purpose fetchedFor) {
+        if (store.isDiskFarBehind()) isFarBehind = wasRefusing = true;
         if (isStuck()) return false;
         int needed = bytes + OVERHEAD_BYTES;
         boolean fits = mayUseHeadroom(fetchedFor)

@@ -9,6 +9,8 @@ import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
+import dev.braid.ingest.store.OldPages;
+import dev.braid.ingest.store.Store;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -32,6 +34,7 @@ public final class Copies {
     private final Admission admission;
     private final Transfers transfers;
     private final Log log;
+    private final OldPages oldPages;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
     private final Disputes disputes;
     private final ToLongFunction<Label> onTimeFrom;
@@ -50,7 +53,7 @@ public final class Copies {
             TrioPeer peer,
             Admission admission,
             Transfers transfers,
-            Log log,
+            Store store,
             Disputes disputes,
             ToLongFunction<Label> onTimeFrom) {
         this.onTimeFrom = onTimeFrom;
@@ -58,7 +61,8 @@ public final class Copies {
         this.peer = peer;
         this.admission = admission;
         this.transfers = transfers;
-        this.log = log;
+        log = store.log();
+        oldPages = store.oldPages();
         answers = new CopyAnswers(peer);
     }
 
@@ -84,27 +88,51 @@ public final class Copies {
         if (labels.size() > 1) admission.prefetch(labels);
         for (int i = 0; i < labels.size(); i++) {
             if (!mayStore) owe(null);
+            else if (awaitsPages(labels.get(i), contents.get(i))) owe(null);
             else if (contents.get(i).isWhole()) owe(admission.keep(labels.get(i), contents.get(i), peer.slot()));
             else receiveLarge(labels.get(i), contents.get(i));
         }
         return labels.size();
     }
 
+    /** Like a large one, a copy whose old pages have to be read first lets others pass, and is then asked for again. */
+    private boolean awaitsPages(Label label, Content theirs) {
+        if (oldPages.hasAround(label)) return false;
+        return oldPages.withAround(label, theirs.head().length, () -> {
+            if (ended) return;
+            if (theirs.isWhole()) keepAndAskAgain(label, theirs);
+            else fetch(label, theirs);
+        });
+    }
+
     /** The copies behind it are answered meanwhile. Once its pieces are here, the peer is asked for the copy again. */
     private void receiveLarge(Label label, Content theirs) {
         Entry held = admission.keepAgain(label, peer.slot());
         owe(held);
-        if (held != null) return;
+        if (held == null) fetch(label, theirs);
+    }
+
+    private void fetch(Label label, Content theirs) {
         transfers.fetch(peer, label, theirs, null, own -> {
-            if (own != null && !ended && admission.keep(label, own, peer.slot()) != null)
-                peer.send(Item.LACKING).digest(label.key());
+            if (own != null && !ended) keepAndAskAgain(label, own);
         });
+    }
+
+    private void keepAndAskAgain(Label label, Content own) {
+        if (admission.keep(label, own, peer.slot()) != null)
+            peer.send(Item.LACKING).digest(label.key());
     }
 
     public void receiveSpare(WireReader in, boolean mayStore) {
         Label label = readBatch(in);
         Content content = Content.read(in);
         if (!mayStore) return;
+        Runnable keep = () -> keepSpare(label, content);
+        if (oldPages.hasAround(label) || !oldPages.withAround(label, content.head().length, keep)) keep.run();
+    }
+
+    private void keepSpare(Label label, Content content) {
+        if (ended) return;
         if (content.isWhole()) admission.adopt(label, content, Purpose.LIVE);
         else
             transfers.fetch(peer, label, content, Purpose.LIVE, own -> {
@@ -114,6 +142,13 @@ public final class Copies {
 
     public void receiveRepeat(WireReader in, boolean mayStore) {
         Label label = readBatch(in);
+        Runnable askAgain = () -> {
+            if (!ended) peer.send(Item.LACKING).digest(label.key());
+        };
+        if (mayStore && !oldPages.hasAround(label) && oldPages.withAround(label, 0, askAgain)) {
+            owe(null);
+            return;
+        }
         Entry held = mayStore ? admission.keepAgain(label, peer.slot()) : null;
         if (mayStore && held == null) peer.send(Item.LACKING).digest(label.key());
         owe(held);

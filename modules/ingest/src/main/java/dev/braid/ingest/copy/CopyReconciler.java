@@ -6,6 +6,7 @@ import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.OldPages;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches what a peer holds and this member lacks, by comparing sums of keys: first of pages, then of their slices. It keeps no cursor, so it
@@ -51,8 +53,8 @@ public final class CopyReconciler {
     /** Keeps the history from taking all of the loop and the disk. */
     private static final long HISTORY_PAUSE_NANOS = 10_000_000;
 
-    /** A batch whose pieces are still at the peer. */
-    private record Large(Label label, Content theirs) {}
+    /** A record whose pieces are still at the peer, or whose old pages are not in memory. */
+    private record Pending(Label label, Content theirs) {}
 
     private final Loop loop;
     private final Calls calls;
@@ -117,6 +119,8 @@ public final class CopyReconciler {
         private final long lastPage;
         private final Consumer<Result> done;
         private boolean peerWhole = true;
+        /** Lets go of the page that is being compared. */
+        private Runnable unpin = () -> {};
 
         Job(TrioPeer peer, Purpose purpose, long lastPage, Consumer<Result> done) {
             this.peer = peer;
@@ -149,7 +153,11 @@ public final class CopyReconciler {
         private void pullEach(Iterator<Long> pages, long through) {
             if (pages.hasNext()) {
                 long page = pages.next();
-                list(page, 0, () -> pull(page, wantedAgain(page), () -> pullEach(pages, through)));
+                Runnable again = () -> pull(page, wantedAgain(page), () -> pullEach(pages, through));
+                store.oldPages().withWhole(page, OldPages.FOR_SAVING, () -> {
+                    pinInstead(store.oldPages().pin(page));
+                    list(page, 0, again);
+                });
             } else if (through < lastPage) compareFrom(through + 1);
             else end(peerWhole ? Result.DONE_WITH_WHOLE_PEER : Result.DONE);
         }
@@ -180,12 +188,12 @@ public final class CopyReconciler {
             var request = new WireWriter().varint(page).list(asked, WireWriter::digest);
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
-                var large = new ArrayList<Large>();
+                var pending = new ArrayList<Pending>();
                 while (room && in.bool()) {
                     Label label = Label.read(in);
                     Content content = Content.read(in);
-                    if (content.isWhole()) room = adopt(label, content);
-                    else large.add(new Large(label, content));
+                    if (content.isWhole() && store.oldPages().hasAround(label)) room = adopt(label, content);
+                    else pending.add(new Pending(label, content));
                 }
                 store.log().barrier();
                 pulse.wake();
@@ -197,23 +205,44 @@ public final class CopyReconciler {
                 readOldestKept(in);
                 Runnable rest = () -> pull(page, keys.subList(covered, keys.size()), then);
                 transferEach(
-                        large.iterator(),
+                        pending.iterator(),
                         purpose == Purpose.HISTORY ? () -> loop.schedule(HISTORY_PAUSE_NANOS, rest) : rest);
             });
         }
 
-        private void transferEach(Iterator<Large> batches, Runnable then) {
-            if (!batches.hasNext()) {
-                then.run();
-                return;
+        private void transferEach(Iterator<Pending> records, Runnable then) {
+            while (records.hasNext()) {
+                Pending next = records.next();
+                Runnable transfer = () -> transfer(next, () -> transferEach(records, then));
+                if (!store.oldPages().hasAround(next.label)) {
+                    if (!store.oldPages().withAround(next.label, next.theirs.head().length, transfer))
+                        end(Result.FAILED);
+                    return;
+                }
+                if (!next.theirs.isWhole()) {
+                    transfer.run();
+                    return;
+                }
+                if (!keep(next.label, next.theirs)) return;
             }
-            Large batch = batches.next();
-            transfers.fetch(peer, batch.label, batch.theirs, purpose, own -> {
-                boolean stored = own != null && adopt(batch.label, own);
-                store.log().barrier();
-                if (stored) transferEach(batches, then);
-                else end(Result.FAILED);
-            });
+            then.run();
+        }
+
+        private void transfer(Pending record, Runnable then) {
+            Consumer<@Nullable Content> arrived = own -> {
+                if (keep(record.label, own)) then.run();
+            };
+            if (record.theirs.isWhole()) arrived.accept(record.theirs);
+            else transfers.fetch(peer, record.label, record.theirs, purpose, arrived);
+        }
+
+        /** If it can't, the comparison has failed. */
+        private boolean keep(Label label, @Nullable Content own) {
+            boolean stored = own != null && adopt(label, own);
+            store.log().barrier();
+            pulse.wake();
+            if (!stored) end(Result.FAILED);
+            return stored;
         }
 
         private boolean adopt(Label label, Content content) {
@@ -221,7 +250,13 @@ public final class CopyReconciler {
             return admission.adopt(label, content, purpose);
         }
 
+        private void pinInstead(Runnable unpinNext) {
+            unpin.run();
+            unpin = unpinNext;
+        }
+
         void end(Result result) {
+            pinInstead(() -> {});
             done.accept(result);
             pulse.wake();
         }

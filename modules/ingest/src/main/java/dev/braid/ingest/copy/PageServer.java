@@ -4,6 +4,7 @@ import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.OldPages;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -11,6 +12,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,12 +53,18 @@ public final class PageServer {
      * Lists the keys in those slices of a page whose sums differ from the peer's, in the order of the log. The reply ends
      * with the number of entries to skip next time, or 0 at the page's end.
      */
-    public WireWriter list(WireReader in) {
+    public void list(WireReader in, Consumer<WireWriter> reply) {
         long page = in.varint();
         long skip = in.varint();
+        var theirs = new long[Page.SLICES];
+        Arrays.setAll(theirs, _ -> in.i64());
+        store.oldPages().withWhole(page, OldPages.FOR_SAVING, () -> reply.accept(list(page, skip, theirs)));
+    }
+
+    private WireWriter list(long page, long skip, long[] theirs) {
         long[] sums = store.sliceSums(page);
         var differs = new boolean[Page.SLICES];
-        for (int slice = 0; slice < differs.length; slice++) differs[slice] = in.i64() != sums[slice];
+        for (int slice = 0; slice < differs.length; slice++) differs[slice] = theirs[slice] != sums[slice];
         var keys = new ArrayList<Digest>();
         long passed = 0;
         for (Entry entry : store.entries(page)) {
@@ -74,12 +82,20 @@ public final class PageServer {
     public void pull(WireReader in, Consumer<WireWriter> reply) {
         long window = in.varint() * Page.WINDOWS;
         List<Digest> keys = in.list(WireReader::digest);
+        store.oldPages().withWhole(Page.of(window), OldPages.FOR_SAVING, () -> pull(window, keys, reply));
+    }
+
+    private void pull(long window, List<Digest> keys, Consumer<WireWriter> reply) {
         var entries = new ArrayList<Entry>();
         for (Digest key : keys) {
             Entry entry = store.find(window, key);
             if (entry != null) entries.add(entry);
         }
-        store.preload(entries, REPLY_BYTES, Loop.Priority.INGEST, () -> reply.accept(records(window, keys)));
+        Runnable unpin = store.oldPages().pin(Page.of(window));
+        store.preload(entries, REPLY_BYTES, Loop.Priority.INGEST, () -> {
+            unpin.run();
+            reply.accept(records(window, keys));
+        });
     }
 
     /** Sends a piece of the large batch that the request goes on to name, if it is intact. */

@@ -15,6 +15,7 @@ import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Notice;
+import dev.braid.ingest.store.OldPages;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
@@ -281,15 +282,43 @@ public final class Exports {
         }
 
         private void load(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {
-            if (queued.isEmpty()) queueNextPage();
-            var entries = new ArrayList<Entry>();
-            for (Label label : queued) {
-                Entry entry = store.find(Math.max(first, label.firstWindow()), label.key());
-                if (entry != null) entries.add(entry);
-                if (entries.size() == PAGE_BATCHES) break;
+            long number = queued.isEmpty() ? store.nextPage(nextPage) : nextPage - 1;
+            if (number > Page.of(last)) {
+                loop.defer(() -> fill(page, failed, sinceNanos));
+                return;
             }
-            loop.defer(() ->
-                    store.preload(entries, PAGE_BYTES, Loop.Priority.EXPORT, () -> fill(page, failed, sinceNanos)));
+            OldPages pages = store.oldPages();
+            Runnable unpin = pages.pin(number);
+            pages.withWhole(number, Loop.Priority.EXPORT, () -> {
+                if (queued.isEmpty()) queueNextPage();
+                List<Label> next = queued.stream().limit(PAGE_BATCHES).toList();
+                withPagesOf(
+                        next,
+                        number,
+                        () -> preload(next, () -> {
+                            fill(page, failed, sinceNanos);
+                            unpin.run();
+                        }));
+            });
+        }
+
+        /** A batch's other pages say where it was late. Most reach into the next at most, which is about to be wanted whole. */
+        private void withPagesOf(List<Label> batches, long number, Runnable then) {
+            long from =
+                    Page.of(batches.stream().mapToLong(Label::firstWindow).reduce(number * Page.WINDOWS, Math::min));
+            long through = Page.of(batches.stream().mapToLong(Label::lastWindow).reduce(0, Math::max));
+            Runnable rest = () -> store.oldPages().withOutlines(from, through, Loop.Priority.EXPORT, then);
+            if (through > number && !store.oldPages().hasOutline(number + 1))
+                store.oldPages().withWhole(number + 1, Loop.Priority.EXPORT, rest);
+            else rest.run();
+        }
+
+        private void preload(List<Label> batches, Runnable then) {
+            var entries = new ArrayList<Entry>();
+            for (Label label : batches)
+                if (store.find(Math.max(first, label.firstWindow()), label.key()) instanceof Entry entry)
+                    entries.add(entry);
+            loop.defer(() -> store.preload(entries, PAGE_BYTES, Loop.Priority.EXPORT, then));
         }
 
         private void fill(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {
@@ -297,7 +326,7 @@ public final class Exports {
                 failed.accept("the range expired during the export");
                 return;
             }
-            boolean ended = queued.isEmpty() && !queueNextPage();
+            boolean ended = queued.isEmpty() && store.nextPage(nextPage) > Page.of(last);
             boolean whole = matchesSeals(ended ? last : Math.min(last, nextPage * Page.WINDOWS - 1));
             if (store.shrunkPages() != shrunkPages) {
                 failed.accept("this node has found damage in its log, and must fetch batches from a peer");
@@ -401,10 +430,10 @@ public final class Exports {
                     && !unsealedLateness.containsKey(batch.key());
         }
 
-        /** Queues the batches that begin in the next page. False at the range's end. */
-        private boolean queueNextPage() {
+        /** Queues the batches that begin in the next page. */
+        private void queueNextPage() {
             long page = store.nextPage(nextPage);
-            if (page > Page.of(last)) return false;
+            if (page > Page.of(last)) return;
             nextPage = page + 1;
             for (Entry entry : store.entries(page)) {
                 Label label = entry.label();
@@ -412,7 +441,6 @@ public final class Exports {
                 if (isInRange(label) && settled && Page.of(Math.max(first, label.firstWindow())) == page)
                     queued.add(label);
             }
-            return true;
         }
 
         private boolean isInRange(Label label) {

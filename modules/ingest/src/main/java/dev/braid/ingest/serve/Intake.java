@@ -19,6 +19,7 @@ import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.OldPages;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
@@ -46,8 +47,6 @@ public final class Intake {
     /** About 70 MB of index. Only while windows are held up does it come to that. */
     private static final int MAX_LIVE_ENTRIES = 400_000;
 
-    private static final int MAX_UNSYNCED_BYTES = 24 << 20;
-
     /** Each of these asks a peer about old windows. */
     private static final int MAX_VOUCHING = 64;
 
@@ -55,6 +54,8 @@ public final class Intake {
     private static final int REPEAT_WEIGHT = 2, HEDGED_SCORE = 100;
 
     private static final String BEING_REPAIRED = "a batch that this one overlaps is being repaired";
+
+    private static final String TOO_MANY_OLD = "too many old or overlapping batches are being checked";
 
     /** A batch that a source has sent. */
     private record Offer(Label label, Content content, Batch.Kin kin) {}
@@ -112,6 +113,12 @@ public final class Intake {
 
     /** @param relabel changes the label of a batch that has a part in a move of buckets */
     public void save(String stream, Batch batch, UnaryOperator<Label> relabel, Consumer<SaveOutcome> reply) {
+        save(stream, batch, relabel, false, reply);
+    }
+
+    /** @param hasWaited whether the old pages that it touches have just been read for it */
+    private void save(
+            String stream, Batch batch, UnaryOperator<Label> relabel, boolean hasWaited, Consumer<SaveOutcome> reply) {
         long now = peers.siteMillis();
         String outOfTime = outOfTime(batch, now);
         if (outOfTime != null && !peers.knowsSiteClock()) {
@@ -134,6 +141,14 @@ public final class Intake {
         }
         Digest streamDigest = streamDigests.computeIfAbsent(stream, Digest::of);
         Label label = relabel.apply(Label.of(stream, streamDigest, batch));
+        OldPages pages = store.oldPages();
+        if (hasWaited ? !pages.lacksTooMuchAround(label) : pages.hasAround(label))
+            save(label, batch, streamDigest, reply);
+        else if (hasWaited || !pages.withAround(label, batch.size(), () -> save(stream, batch, relabel, true, reply)))
+            reply.accept(new SaveOutcome.Overloaded(TOO_MANY_OLD));
+    }
+
+    private void save(Label label, Batch batch, Digest streamDigest, Consumer<SaveOutcome> reply) {
         Batch.Kin kin = batch.kin();
         // A batch that was exported is on two members, which need not include this one.
         if (kin.isEmpty()) save(new Offer(label, Content.of(batch.bytes()), batch.kin()), false, reply);
@@ -190,7 +205,7 @@ public final class Intake {
     public void saveNotice(Label notice, Content content, Consumer<SaveOutcome> reply) {
         boolean repeat = store.find(notice.firstWindow(), notice.key()) != null;
         Entry stored = admission.keep(notice, content, Roster.SELF);
-        if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
+        if (stored == null) reply.accept(noRoom());
         else receipts.await(stored.label(), content, repeat, reply);
     }
 
@@ -232,7 +247,7 @@ public final class Intake {
         Label batch = offer.label;
         Content content = offer.content;
         if (admission.isStuck()) {
-            reply.accept(new SaveOutcome.Unavailable("this node's disk does not answer"));
+            reply.accept(noRoom());
             return;
         }
         if (!peers.anyStoring()) {
@@ -247,8 +262,8 @@ public final class Intake {
             reply.accept(new SaveOutcome.Overloaded("too many " + what));
             return;
         }
-        if (content.isLarge() && store.log().unsyncedBytes() > store.heapShare().of(MAX_UNSYNCED_BYTES)) {
-            reply.accept(new SaveOutcome.Overloaded("too many large batches are waiting for the disk"));
+        if (store.isDiskBehind()) {
+            reply.accept(new SaveOutcome.Overloaded("too many batches are waiting for the disk"));
             return;
         }
         boolean repeat = store.find(batch.firstWindow(), batch.key()) != null;
@@ -285,7 +300,7 @@ public final class Intake {
         }
         repeatScore = Math.clamp(repeatScore + (repeat ? REPEAT_WEIGHT : -1), 0, 2 * HEDGED_SCORE);
         Entry stored = admission.keep(batch, content, Roster.SELF);
-        if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
+        if (stored == null) reply.accept(noRoom());
         else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
             long openFrom = roster.promise(stored.label(), ledger.closedBefore());
             reply.accept(new SaveOutcome.Saved(
@@ -294,6 +309,11 @@ public final class Intake {
         else if (store.content(stored) instanceof Content inPieces)
             await(stored, new Offer(batch, inPieces, offer.kin), repeat, reply);
         else reply.accept(new SaveOutcome.Unavailable("this node's copy of the batch is being repaired"));
+    }
+
+    private SaveOutcome noRoom() {
+        return new SaveOutcome.Unavailable(
+                admission.isStuck() ? "this node's disk does not answer" : "the disk is full");
     }
 
     private void await(Entry stored, Offer offer, boolean repeat, Consumer<SaveOutcome> reply) {
@@ -320,7 +340,7 @@ public final class Intake {
 
     private void vouchFirst(Label batch, Consumer<SaveOutcome> reply, Runnable then) {
         if (vouching == MAX_VOUCHING) {
-            reply.accept(new SaveOutcome.Overloaded("too many old or overlapping batches are being checked"));
+            reply.accept(new SaveOutcome.Overloaded(TOO_MANY_OLD));
             return;
         }
         vouching++;

@@ -14,6 +14,7 @@ import dev.braid.ingest.seal.MissingSources;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -150,6 +151,10 @@ public final class SealedWindows {
     /** False if the read has to wait for a peer. */
     private boolean attempt(Read read) {
         if (isOver(read)) return true;
+        if (!store.oldPages().hasWhole(Page.of(read.window))) {
+            store.oldPages().withWhole(Page.of(read.window), Loop.Priority.QUERY, () -> start(read));
+            return true;
+        }
         Seal seal = read.window < ledger.firstWindow() ? EMPTY : ledger.seal(read.window);
         List<Entry> entries = seal == null ? null : entries(read.window, read.stream, seal.batches());
         if (seal == null || entries == null) {

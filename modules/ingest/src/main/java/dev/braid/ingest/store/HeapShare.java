@@ -11,6 +11,7 @@ public final class HeapShare {
     private static final int OWN = 2;
 
     private final long[] heapBytes = {Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE};
+    private long smallestBytes = Long.MAX_VALUE;
     private int shards = 1;
     private int shardsWithRoom = 1;
 
@@ -21,7 +22,13 @@ public final class HeapShare {
 
     public void noteHeap(int slot, long bytes) {
         heapBytes[slot] = bytes;
-        shardsWithRoom = Math.clamp(Arrays.stream(heapBytes).min().orElseThrow() / Shard.HEAP_BYTES, 1, shards);
+        smallestBytes = Arrays.stream(heapBytes).min().orElseThrow();
+        shardsWithRoom = Math.clamp(smallestBytes / Shard.HEAP_BYTES, 1, shards);
+    }
+
+    /** This shard's part of a fraction of the smallest heap. */
+    public long partOfHeap(int divisor) {
+        return smallestBytes / divisor / shards;
     }
 
     /** This shard's part of a limit that is made for a whole member. */

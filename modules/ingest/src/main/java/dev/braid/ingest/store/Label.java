@@ -89,6 +89,11 @@ public record Label(
         return ((key.low() ^ stampedOnceCheck(key.high(), window)) & ~CONTENT_BITS) == 0;
     }
 
+    /** Makes such a key again from its high half and its lowest bits. */
+    public static Digest stampedOnceKey(long id, long window, int lowest) {
+        return new Digest(id, (stampedOnceCheck(id, window) & ~CONTENT_BITS) | (lowest & CONTENT_BITS));
+    }
+
     private static long stampedOnceCheck(long id, long window) {
         return new SplittableRandom(id + window).nextLong();
     }
@@ -169,6 +174,10 @@ public record Label(
     /** Equal for the records that are rivals if they overlap. */
     Object rivalry() {
         return request != null ? request : source;
+    }
+
+    long rivalryHash(long multiplier) {
+        return request != null ? request.low() * multiplier : source.hash(multiplier);
     }
 
     public long firstWindow() {

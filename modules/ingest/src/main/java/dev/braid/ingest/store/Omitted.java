@@ -1,63 +1,95 @@
 package dev.braid.ingest.store;
 
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * What the outline of a {@link Page} knows of the records that it leaves out, in a twentieth of their memory: enough to
- * tell that a late batch is none of them, and overlaps none.
+ * What the outline of a {@link Page} knows of the records that it leaves out, in a thirtieth of their memory: enough to
+ * tell that a late batch is none of them, and overlaps none. It holds hashes, so only a "no" is certain.
  */
 final class Omitted {
-    static final Omitted NONE = new Omitted(List.of());
+    static final Omitted NONE = new Omitted(0, 0, List.of());
 
-    private static final int SOURCE_BYTES = 150;
+    private static final long PAGE_MILLIS = Page.WINDOWS * Windows.LENGTH_MILLIS;
+    private static final int TIME_BITS = 13, TIME_MASK = (1 << TIME_BITS) - 1;
+    private static final long RIVALRY_MASK = -1L << (2 * TIME_BITS);
 
-    /** Half of each key, in order. */
-    private final long[] keys;
+    private final long startMillis;
+    private final long multiplier;
 
-    /** By {@link Label#rivalry}, the starts and ends of the stretches that its records cover: nearly always one. */
-    private final Map<Object, long[]> covered = new HashMap<>();
+    /** In order. */
+    private final int[] keys;
 
-    private long stretches;
+    /** In order, each a {@link Label#rivalry}, and the start and end of a stretch of the page that its records cover. Nearly all have one. */
+    private final long[] covered;
 
-    Omitted(List<Label> labels) {
-        keys = labels.stream().mapToLong(label -> label.key().low()).sorted().toArray();
-        labels.stream()
-                .filter(label -> label.mayHaveRivals() && label.from() < label.until())
-                .sorted(Comparator.comparingLong(Label::from))
-                .forEach(this::cover);
+    Omitted(long page, long salt, List<Entry> entries) {
+        startMillis = page * PAGE_MILLIS;
+        multiplier = salt | 1;
+        keys = new int[entries.size()];
+        var stretches = new long[keys.length];
+        int count = 0;
+        for (int i = 0; i < keys.length; i++) {
+            Label label = entries.get(i).label();
+            keys[i] = hash(label.key());
+            if (label.mayHaveRivals() && label.from() < label.until()) stretches[count++] = stretchOf(label);
+        }
+        Arrays.sort(keys);
+        Arrays.sort(stretches, 0, count);
+        covered = joined(stretches, count);
     }
 
     boolean mayHave(Digest key) {
-        return Arrays.binarySearch(keys, key.low()) >= 0;
+        return Arrays.binarySearch(keys, hash(key)) >= 0;
     }
 
-    boolean overlaps(Label label) {
-        long[] bounds = covered.get(label.rivalry());
-        for (int at = 0; bounds != null && at < bounds.length; at += 2)
-            if (Math.max(bounds[at], label.from()) < Math.min(bounds[at + 1], label.until())) return true;
+    /** For a label that touches the page. Two records that overlap, and both touch it, overlap within it. */
+    boolean mayOverlap(Label label) {
+        if (covered.length == 0) return false;
+        long own = stretchOf(label), rivalry = own & RIVALRY_MASK;
+        // No stretch is empty, so the search finds where this rivalry's begin.
+        for (int at = ~Arrays.binarySearch(covered, rivalry);
+                at < covered.length && (covered[at] & RIVALRY_MASK) == rivalry;
+                at++)
+            if (Math.max(from(covered[at]), from(own)) < Math.min(until(covered[at]), until(own))) return true;
         return false;
     }
 
     long bytes() {
-        return Long.BYTES * (keys.length + 2 * stretches) + (long) SOURCE_BYTES * covered.size();
+        return (long) Integer.BYTES * keys.length + (long) Long.BYTES * covered.length;
     }
 
-    private void cover(Label label) {
-        long[] bounds = covered.getOrDefault(label.rivalry(), new long[0]);
-        int end = bounds.length;
-        if (end > 0 && bounds[end - 1] >= label.from()) {
-            bounds[end - 1] = Math.max(bounds[end - 1], label.until());
-            return;
+    private static long[] joined(long[] stretches, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            long next = stretches[i], last = kept == 0 ? ~next : stretches[kept - 1];
+            if (((last ^ next) & RIVALRY_MASK) != 0 || until(last) < from(next)) stretches[kept++] = next;
+            else stretches[kept - 1] += Math.max(0, until(next) - until(last));
         }
-        bounds = Arrays.copyOf(bounds, end + 2);
-        bounds[end] = label.from();
-        bounds[end + 1] = label.until();
-        covered.put(label.rivalry(), bounds);
-        stretches++;
+        return Arrays.copyOf(stretches, kept);
+    }
+
+    private long stretchOf(Label label) {
+        return (label.rivalryHash(multiplier) & RIVALRY_MASK)
+                | within(label.from()) << TIME_BITS
+                | within(label.until());
+    }
+
+    private long within(long millis) {
+        return Math.clamp(millis - startMillis, 0, PAGE_MILLIS);
+    }
+
+    private static long from(long stretch) {
+        return stretch >> TIME_BITS & TIME_MASK;
+    }
+
+    private static long until(long stretch) {
+        return stretch & TIME_MASK;
+    }
+
+    private int hash(Digest key) {
+        return (int) ((key.low() * multiplier) >> Integer.SIZE);
     }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ public final class Page {
     private static final long SLICE_MILLIS = WINDOWS * Windows.LENGTH_MILLIS / SLICES;
 
     private static final int ENTRY_BYTES = 120;
-    private static final int OUTLINED_LATE_RECORDS = 8192;
+    private static final int OUTLINED_LATE_RECORDS = 8192, MOST_SUBJECTS = 64;
 
     final EntryTable entries;
     final List<Digest> endorsements = new ArrayList<>();
@@ -33,8 +34,11 @@ public final class Page {
     /** What it leaves out, if it is an {@link #outline}. */
     Omitted omitted = Omitted.NONE;
 
-    /** Whether a record has been added since it stopped being live, so that more are likely to come. */
-    boolean hasGrownLate;
+    /** The batches for whose sake an outline has all that overlaps them. */
+    List<Label> subjects = List.of();
+
+    /** Whether it has taken a record since it stopped being live, or was read for want of an outline. Either is likely to happen again. */
+    boolean needsOutline;
 
     private final long firstWindow;
     /** The places of each window's batches. */
@@ -42,7 +46,7 @@ public final class Page {
 
     private final Rivalries rivalries;
 
-    /** Whether any two records of one source overlap. */
+    /** Whether any two records of one source may overlap. */
     boolean hasOverlaps;
 
     Page(long number, long salt) {
@@ -68,11 +72,17 @@ public final class Page {
 
     /**
      * A copy without the batches and endorsements that it has so far. It takes new records as this one would. The newest
-     * late batches stay, since their hedges and receipts are about to look for them.
+     * late batches stay, since their hedges and receipts are about to look for them. So do the first few subjects, and what overlaps them.
      */
-    Page outline(long salt) {
+    Page outline(long salt, List<Label> wanted) {
         var outline = new Page(of(firstWindow), salt);
-        var left = new ArrayList<Label>();
+        outline.subjects = wanted.stream().distinct().limit(MOST_SUBJECTS).toList();
+        var kept = new BitSet();
+        for (Label subject : outline.subjects) {
+            if (entries.get(subject.key()) instanceof Entry entry) kept.set(entry.place);
+            for (Entry entry : recordsAround(subject)) kept.set(entry.place);
+        }
+        var left = new IntArrayList();
         int newer = entries.size();
         for (Entry entry : entries.values()) {
             Label label = entry.label();
@@ -82,17 +92,17 @@ public final class Page {
                 case ENDORSEMENT -> false;
                 default -> true;
             };
-            if (stays) outline.put(entry);
-            else left.add(label);
+            if (stays || kept.get(entry.place)) outline.put(entry);
+            else left.add(entry.place);
         }
-        outline.omitted = new Omitted(left);
+        outline.omitted = new Omitted(of(firstWindow), salt, entries.at(left));
         outline.hasOverlaps = hasOverlaps;
         outline.lastUse = lastUse;
         return outline;
     }
 
-    boolean isOutline() {
-        return !omitted.equals(Omitted.NONE);
+    long keySum() {
+        return Arrays.stream(sliceSums).sum();
     }
 
     long bytes() {
@@ -106,7 +116,7 @@ public final class Page {
         if (entries.put(entry) < size) return;
         sliceSums[slice(of(firstWindow), label)] += weight(label);
         if (Label.hasSource(label.kind()) && label.mayHaveRivals())
-            hasOverlaps = rivalries.file(label, size) || hasOverlaps || (isOutline() && omitted.overlaps(label));
+            hasOverlaps = rivalries.file(label, size) || hasOverlaps || omitted.mayOverlap(label);
         switch (label.kind()) {
             case ENDORSEMENT -> endorsements.add(label.key());
             case MENTION ->

@@ -75,14 +75,10 @@ final class Rivalries {
     }
 
     private int hash(Label label) {
-        if (label.request() != null) return (int) ((label.request().low() * multiplier) >> Integer.SIZE);
-        return hash(label.source());
+        return (int) (label.rivalryHash(multiplier) >> Integer.SIZE);
     }
 
     private int hash(SourceId source) {
-        String name = source.name();
-        long hash = source.stream().length();
-        for (int at = 0; at < name.length(); at++) hash = (hash + name.charAt(at)) * multiplier;
-        return (int) (hash >> Integer.SIZE);
+        return (int) (source.hash(multiplier) >> Integer.SIZE);
     }
 }

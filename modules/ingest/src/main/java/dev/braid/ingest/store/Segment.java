@@ -59,6 +59,31 @@ final class Segment {
         }
     }
 
+    /** A part as it was at some moment, which another thread may read. */
+    final class DetachedPart {
+        private final int position;
+        private final @Nullable WireReader lines;
+        private final @Nullable RecordFile file;
+
+        private DetachedPart(Part part) {
+            position = part.position;
+            // Lines are only ever added.
+            lines = part.lines == null ? null : new WireReader(part.lines.array(), 0, part.lines.size());
+            file = lines == null ? openAgain() : null;
+        }
+
+        /** False if the index is damaged. */
+        boolean read(Consumer<Entry> sink) {
+            WireReader in = file == null ? lines : file.read(position);
+            if (in != null) readLines(in, sink);
+            return in != null;
+        }
+
+        void close() {
+            if (file != null) file.file().close();
+        }
+    }
+
     /** A record that a start has read, and takes on unless it follows a torn write. */
     private record Found(int position, Runnable adopt) {}
 
@@ -206,6 +231,15 @@ final class Segment {
             readPart(part, sink);
             return false;
         }
+        readLines(in, sink);
+        return true;
+    }
+
+    DetachedPart detach(Part part) {
+        return new DetachedPart(part);
+    }
+
+    private void readLines(WireReader in, Consumer<Entry> sink) {
         in.u8();
         // Unshared, the sources' names would be half of a page's memory.
         var sources = new HashMap<SourceId, SourceId>();
@@ -215,7 +249,6 @@ final class Segment {
             SourceId source = sources.computeIfAbsent(label.source(), first -> first);
             sink.accept(new Entry(label.with(source, label.marks()), this, position, ContentCache.NOWHERE));
         }
-        return true;
     }
 
     /** Writes the index, or throws {@link DiskFullException}. The records must be synced already, or it could outlast them. */

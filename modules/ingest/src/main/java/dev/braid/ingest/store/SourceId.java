@@ -46,6 +46,13 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
         return out.size();
     }
 
+    /** The top bits are the good ones. A secret, odd multiplier keeps a sender from choosing names that collide. */
+    long hash(long multiplier) {
+        long hash = stream.hashCode();
+        for (int at = 0; at < name.length(); at++) hash = (hash + name.charAt(at)) * multiplier;
+        return hash;
+    }
+
     // Written out because a record's own methods start slowly, and this keys a map that every batch visits.
     @Override
     public boolean equals(Object other) {

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
     static final String ROOT = "ingest";
 
+    private static final int UNSYNCED_HEAP_DIVISOR = 16,
+            LEAST_UNSYNCED_BYTES = 24 << 20,
+            MOST_UNSYNCED_BYTES = 256 << 20;
+    private static final int LARGE_BATCH_BYTES = 24 << 20;
+
     private final Loop loop;
     private final Disk disk;
     private final String directory;
@@ -42,8 +47,8 @@ public final class Store {
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
     private final HeapShare heapShare = new HeapShare();
-    private final PageIndex index =
-            new PageIndex(heapShare, openSegments, () -> segments.getLast().salt, this::indexDamaged);
+    private final PageIndex index;
+    private final OldPages oldPages;
     private final ContentCache cache = new ContentCache(heapShare);
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
 
@@ -65,6 +70,15 @@ public final class Store {
         this.shard = shard;
         loop = platform.loop();
         disk = platform.disk();
+        Metrics.Counter readOnLoop = platform.metrics()
+                .counter(
+                        "braid_ingest_loop_read_entries_total",
+                        "Entries of the index that were read while the loop waited",
+                        "trio",
+                        shard);
+        index = new PageIndex(
+                heapShare, openSegments, () -> segments.getLast().salt, this::indexDamaged, readOnLoop::add);
+        oldPages = new OldPages(loop, index, heapShare);
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", shard);
         directory = directory(shard);
@@ -133,6 +147,25 @@ public final class Store {
 
     public HeapShare heapShare() {
         return heapShare;
+    }
+
+    public OldPages oldPages() {
+        return oldPages;
+    }
+
+    /** Whether so much waits in memory for the disk that this member should take no batch from a source. */
+    public boolean isDiskBehind() {
+        return log.unsyncedBytes() > unsyncedShareBytes();
+    }
+
+    /** Whether it may take no copy either. A large batch of its own doesn't bring it that far. */
+    public boolean isDiskFarBehind() {
+        return log.unsyncedBytes() > unsyncedShareBytes() + Math.max(unsyncedShareBytes(), LARGE_BATCH_BYTES);
+    }
+
+    private long unsyncedShareBytes() {
+        return Math.clamp(
+                heapShare.partOfHeap(UNSYNCED_HEAP_DIVISOR), heapShare.of(LEAST_UNSYNCED_BYTES), MOST_UNSYNCED_BYTES);
     }
 
     public Pieces pieces() {
@@ -397,12 +430,12 @@ public final class Store {
         return labels;
     }
 
-    /** How many entries the live pages keep in memory. */
-    /** About what its index and its cache take. */
+    /** About what its index and its cache take, with the records that wait for the disk. */
     public long heapBytes() {
-        return index.heapBytes() + cache.heapBytes();
+        return index.heapBytes() + cache.heapBytes() + oldPages.waitingBytes() + log.unsyncedBytes();
     }
 
+    /** How many entries the live pages keep in memory. */
     public int liveEntries() {
         return index.liveEntries();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -22,6 +23,8 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
     private static final long WINDOW = Windows.of(World.START_MILLIS);
@@ -228,6 +231,68 @@ class StoreTest {
                         store.add(label("a", 32, "rival"), new byte[1]).label()))
                 .isTrue();
         assertThat(store.batchesIn(WINDOW + 40)).hasSize(21);
+    }
+
+    /** Whatever is in memory, being read or dropped, the index answers as a list of all records would. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void pagesThatAreReadOnOtherThreadsMissNothingThatIsAddedMeanwhile(int seed) {
+        var random = new Random(seed);
+        var all = new ArrayList<Label>();
+        int[] waiting = {0};
+        store.liveFrom(WINDOW + 200);
+        for (int step = 0; step < 3000; step++) {
+            long from = Windows.startMillis(WINDOW) + 250L * random.nextInt(600);
+            long span = random.nextInt(20) == 0 ? random.nextInt(50_000) : 250 * random.nextInt(3);
+            var source = new SourceId("s", "p" + random.nextInt(100));
+            Label label = random.nextInt(8) == 0 && !all.isEmpty()
+                    ? all.get(random.nextInt(all.size()))
+                    : new Label(
+                            Label.Kind.BATCH,
+                            Digest.of("b" + step),
+                            source,
+                            from,
+                            from + span,
+                            false,
+                            Label.Era.PRESENT,
+                            null,
+                            Marks.NONE);
+            Runnable add = () -> {
+                waiting[0]--;
+                assertThat(store.find(label.lastWindow(), label.key()) != null).isEqualTo(all.contains(label));
+                List<Label> rivals = all.stream()
+                        .filter(other ->
+                                other.source().equals(label.source()) && other.overlaps(label) && !other.equals(label))
+                        .toList();
+                assertThat(store.overlapping(label)).containsExactlyInAnyOrderElementsOf(rivals);
+                assertThat(store.log().hasRoomForBatch(16_000)).isTrue();
+                store.add(label, new byte[1]);
+                if (!rivals.isEmpty()) assertThat(store.hasOverlaps(label)).isTrue();
+                if (!all.contains(label)) all.add(label);
+            };
+            waiting[0]++;
+            long page = Page.of(label.firstWindow());
+            switch (random.nextInt(4)) {
+                case 0 -> add.run();
+                case 1 -> assertThat(store.oldPages().withAround(label, 1, add)).isTrue();
+                case 2 -> store.oldPages().withWhole(page, Loop.Priority.EXPORT, add);
+                default -> store.oldPages().withOutlines(page, page + 2, Loop.Priority.QUERY, add);
+            }
+            world.runFor(Duration.ofNanos(random.nextInt(600_000)));
+            if (step % 500 == 250) {
+                store.log().rollSoon();
+                sync();
+            }
+            if (step % 1000 == 999) {
+                world.runFor(Duration.ofSeconds(1));
+                assertThat(waiting[0]).isZero();
+                sync();
+                machine.kill();
+                machine.start();
+                store.liveFrom(WINDOW + 200);
+            }
+        }
+        assertThat(store.shrunkPages()).isZero();
     }
 
     private Entry add(long window, String content) {
