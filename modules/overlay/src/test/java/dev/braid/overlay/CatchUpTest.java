@@ -1,11 +1,13 @@
 package dev.braid.overlay;
 
 import static dev.braid.overlay.Globe.AMERICA;
+import static dev.braid.overlay.Globe.ASIA;
 import static dev.braid.overlay.Globe.EUROPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that are 30 s behind pull their backlog over a capped cable, beside live traffic. Nodes relay nothing, so there is no way round. */
@@ -102,6 +104,24 @@ class CatchUpTest {
         assertThat(laggard.next).isGreaterThanOrEqualTo(job.traffic.window() - 2);
         assertThat(smallAfter).isLessThanOrEqualTo(smallBefore + 25);
         assertThat(largeAfter).isLessThanOrEqualTo(largeBefore + 25);
+    }
+
+    @Test
+    void aBacklogThatSomebodyWaitsForStillGoesAfterLiveFrames() {
+        var globe = new Globe(BadNetworkTest.SEED, 15, 3, 0);
+        var traffic = new Traffic(globe);
+        traffic.followsClocks = true;
+        for (String from : List.of(AMERICA, EUROPE, ASIA))
+            for (String to : List.of(AMERICA, EUROPE, ASIA)) if (!from.equals(to)) globe.cap(from, to, 8, 250);
+        Traffic.Reader live = traffic.stream(100_000, "fra-1", "nyc-2", "sfo-2");
+        globe.run(15);
+        long from = traffic.window();
+        Traffic.Reader waiting = traffic.streamFrom(from - 120, 200_000, "fra-1", "nyc-2", "sfo-2");
+        waiting.ahead = 64;
+        waiting.end = from - 10;
+        globe.run(60);
+        assertThat(waiting.next).isEqualTo(waiting.end);
+        assertThat(live.worst(from)).isLessThan(2000);
     }
 
     @Test

@@ -33,6 +33,9 @@ final class Traffic {
     /** Streams made from now on get their frames up to this much later, as those of real stages do. */
     int staggerMillis;
 
+    /** Whether windows have the numbers that the nodes' clocks give them, by which a sender tells a backlog. */
+    boolean followsClocks;
+
     private final Map<String, Integer> lagMillis = new HashMap<>();
     private final Set<StreamKey> fetches = new HashSet<>();
     private final Map<String, Integer> swollenBytes = new HashMap<>();
@@ -43,8 +46,12 @@ final class Traffic {
         tick();
     }
 
+    private long millis() {
+        return followsClocks ? globe.world.millis() : globe.millis();
+    }
+
     long window() {
-        return globe.millis() / 1000;
+        return millis() / 1000;
     }
 
     Reader stream(int bytes, String receiver, String... senders) {
@@ -121,7 +128,7 @@ final class Traffic {
 
     /** The first window of a stream that doesn't exist yet. */
     private long window(StreamKey key) {
-        return (globe.millis() - lagMillis.get(key.name())) / 1000;
+        return (millis() - lagMillis.get(key.name())) / 1000;
     }
 
     private byte[] frame(StreamKey key, long window) {
@@ -243,7 +250,7 @@ final class Traffic {
         }
 
         private long age(long window) {
-            return globe.millis() - 1000 * (window + 1) - lagMillis.get(key.name());
+            return millis() - 1000 * (window + 1) - lagMillis.get(key.name());
         }
     }
 }

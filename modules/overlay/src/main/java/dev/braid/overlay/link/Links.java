@@ -18,6 +18,7 @@ import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
 import dev.braid.platform.StallClock;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -168,6 +169,10 @@ public final class Links {
 
     public List<Peer> peers() {
         return new ArrayList<>(peers.values());
+    }
+
+    public long presentWindow() {
+        return Windows.of(loop.wallMillis());
     }
 
     public boolean isSelf(NodeId node) {

@@ -41,6 +41,10 @@ final class Subscriber {
         return demand;
     }
 
+    long presentWindow() {
+        return links.presentWindow();
+    }
+
     long heardAt() {
         return heardAt;
     }

@@ -20,6 +20,9 @@ final class Transfer {
     static final int SYMBOL_HEADER_BYTES = PacketChunk.MAX_BYTES - Layout.MAX_SYMBOL_BYTES;
     private static final double NEGLIGIBLE_LOSS = 0.002;
 
+    /** A frame that is older belongs to a backlog. */
+    private static final int LIVE_WINDOWS = 10;
+
     private final Subscriber subscriber;
     private final long window;
     private final Digest digest;
@@ -29,6 +32,7 @@ final class Transfer {
 
     private final boolean isProtected;
     private final boolean isFetch;
+    private final boolean isBacklog;
     private final boolean beganAsGuess;
     private boolean isGuess;
     private boolean announced;
@@ -52,6 +56,7 @@ final class Transfer {
         small = frame.small();
         isProtected = subscriber.demand().terms().isProtected();
         isFetch = subscriber.publication.isFetch();
+        isBacklog = !isFetch && window < subscriber.presentWindow() - LIVE_WINDOWS;
         blocks = new Block[layout.blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
     }
@@ -181,11 +186,12 @@ final class Transfer {
             return isProtected;
         }
 
-        /** Protected queries first, then the oldest window, and within it the smaller frame. */
+        /** Protected queries first, then live frames before backlogs, then the oldest window, and within it the smaller frame. */
         @Override
         protected long rank() {
             if (isFetch && !inShare()) return Long.MAX_VALUE;
             return (isProtected ? Long.MIN_VALUE / 2 : 0)
+                    + (isBacklog ? Long.MAX_VALUE / 4 : 0)
                     + window * 32
                     + 32
                     - Integer.numberOfLeadingZeros(layout.frameBytes());

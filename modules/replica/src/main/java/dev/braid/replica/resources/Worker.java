@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-    /** Further behind than this, a query that isn't protected catches up in the background. */
+    /** Further behind than this, a query is catching up: in the background, unless it is protected. */
     private static final int LIVE_WINDOWS = 10;
 
     /** The same goes for a stage that takes this long for a window, or has yet to show that it doesn't. */
@@ -76,7 +76,11 @@ public final class Worker {
 
     /** Whether work on a window may count as live, if somebody waits for it. */
     public boolean mayBeLive(long window) {
-        return code.isProtected() || window >= code.query().plan().windowAt(loop.wallMillis()) - LIVE_WINDOWS;
+        return code.isProtected() || isRecent(window);
+    }
+
+    private boolean isRecent(long window) {
+        return window >= code.query().plan().windowAt(loop.wallMillis()) - LIVE_WINDOWS;
     }
 
     /** Work that isn't {@code awaited} runs one priority lower. */
@@ -84,11 +88,11 @@ public final class Worker {
         run(awaited, Query.OPEN, work, done);
     }
 
-    /** The same, for work that every replica must do for its frame of this window. */
+    /** The same, for work that every replica must do for its frame of this window. If that is old, it runs one lower too. */
     public <T> void run(boolean awaited, long window, Supplier<T> work, Consumer<T> done) {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         long askedNanos = loop.nanos();
-        loop.offload(priority(awaited), () -> attempt(work), outcome -> {
+        loop.offload(priority(awaited && (!code.isProtected() || isRecent(window))), () -> attempt(work), outcome -> {
             List<Worker> payers = sharers.isEmpty() ? List.of(this) : sharers;
             long part = outcome.nanos() / payers.size();
             for (Worker sharer : sharers) sharer.windowNanos += part;

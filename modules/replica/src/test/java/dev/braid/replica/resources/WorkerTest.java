@@ -32,6 +32,13 @@ class WorkerTest {
     }
 
     @Test
+    void aProtectedQuerysOldWindowsGiveWayToLiveOnes() {
+        loop.nanos = 100_000_000_000L;
+        for (long window : new long[] {99, 50}) guarded.run(true, window, () -> 0, _ -> {});
+        assertThat(loop.priorities).containsExactly(Loop.Priority.PROTECTED_QUERY, Loop.Priority.QUERY);
+    }
+
+    @Test
     void anUnprotectedStageSinksAsItsWindowsGrowCostly() {
         for (int millis : new int[] {5, 5, 900, 2000, 5})
             normal.run(true, () -> loop.nanos += millis * 1_000_000L, _ -> normal.endWindow());
