@@ -38,18 +38,7 @@ FROM (SELECT COUNT(*) AS sent FROM measurements) now,
 
     @Test
     void guessesReachTheFinalStageThroughCombinersAndMissesLeaveNoTrace() {
-        var file = ClusterFile.of(oneRegionOf(17), new byte[32], SCRIPT);
-        var cluster = new SimulatedCluster(world, file, new RememberingPlanner(), 150);
-        world.machines().forEach(Machine::start);
-        world.runFor(Duration.ofSeconds(10));
-        StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
-        for (Site site : cluster.topology.sites())
-            for (int i = 0; i < 3; i++)
-                sources.add(new SimulatedSource(cluster, site, stream, sources.size(), SimulatedSource.Manner.HEDGING));
-        sources.forEach(SimulatedSource::start);
-        for (Site site : cluster.topology.sites())
-            if (site.consoles()) new Console(cluster, site, 0, "q", Windows.of(world.millis()), deliveries);
-        world.runFor(Duration.ofMillis(15_300 - world.millis() % 1000));
+        SimulatedCluster cluster = start(17, SCRIPT);
         assertThat(cluster.topology.nodes())
                 .anyMatch(node -> cluster.running(node.id()).metrics().read("braid_combiners") > 0);
         assertThat(cluster.census.total("guess")).isZero();
@@ -70,6 +59,45 @@ FROM (SELECT COUNT(*) AS sent FROM measurements) now,
         sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(3));
         new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @Test
+    void aStageThatCallsAJavaFunctionMakesNoGuess() {
+        var function = new FrailFunction(20_301);
+        String script = SCRIPT.substring(0, SCRIPT.indexOf("CREATE QUERY")) + FrailFunction.DECLARATION
+                + "CREATE QUERY q AS SELECT " + function.of("COUNT(*)") + " AS n FROM measurements;";
+        SimulatedCluster cluster = start(2, script);
+        sources.getLast().die();
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.census.count("guess: site hit")).isPositive();
+        long others = cluster.catalog().replicas().stream()
+                .filter(replica -> !cluster.catalog()
+                        .queries()
+                        .getFirst()
+                        .plan()
+                        .stages()
+                        .get(replica.partition().stage())
+                        .callsFunctions())
+                .count();
+        assertThat(others).isLessThan(cluster.catalog().replicas().size());
+        assertThat(cluster.census.count("guess: later hit") + cluster.census.count("guess: later miss"))
+                .isLessThanOrEqualTo(others);
+    }
+
+    private SimulatedCluster start(int sites, String script) {
+        var file = ClusterFile.of(oneRegionOf(sites), new byte[32], script);
+        var cluster = new SimulatedCluster(world, file, new RememberingPlanner(), 150);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(10));
+        StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        for (Site site : cluster.topology.sites())
+            for (int i = 0; i < 3; i++)
+                sources.add(new SimulatedSource(cluster, site, stream, sources.size(), SimulatedSource.Manner.HEDGING));
+        sources.forEach(SimulatedSource::start);
+        for (Site site : cluster.topology.sites())
+            if (site.consoles()) new Console(cluster, site, 0, "q", Windows.of(world.millis()), deliveries);
+        world.runFor(Duration.ofMillis(15_300 - world.millis() % 1000));
+        return cluster;
     }
 
     private Topology oneRegionOf(int sites) {

@@ -1,5 +1,6 @@
 package dev.braid.operators.plan;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ public record Stage(
     /** The query whose results a site stage reads, if it does. */
     public @Nullable String queryRead() {
         return ResultInput.queryOf(stream);
+    }
+
+    /** Whether it runs a user's Java code. */
+    public boolean callsFunctions() {
+        return new String(program, StandardCharsets.UTF_8).contains('"' + Expr.UserCall.class.getSimpleName() + '"');
     }
 
     /** Whether new slices could take over from those that run, by replaying its history. */

@@ -1,6 +1,5 @@
 package dev.braid.operators.share;
 
-import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
 import dev.braid.operators.plan.Program;
@@ -8,7 +7,6 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.scan.Use;
 import dev.braid.wire.Formats;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -60,10 +58,8 @@ public final class Candidate {
         if (!plan.queriesRead().isEmpty()) return false;
         for (Stage.Edge edge : plan.stages().getLast().inputs())
             if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return false;
-        String userCall = '"' + Expr.UserCall.class.getSimpleName() + '"';
         return plan.encodingVersion() == Formats.ENCODING
-                && plan.stages().stream()
-                        .noneMatch(stage -> new String(stage.program(), StandardCharsets.UTF_8).contains(userCall))
+                && plan.stages().stream().noneMatch(Stage::callsFunctions)
                 && programs.stream().allMatch(program -> program.sliceBy() == null)
                 && programs.stream()
                         .flatMap(program -> program.operators().stream())

@@ -1,5 +1,6 @@
 package dev.braid.replica.resources;
 
+import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -21,11 +22,13 @@ public final class Guessing {
     private final Metrics.Counter misses;
     private final Metrics.Counter failures;
     private final Metrics.Counter drops;
+    private final boolean isSafe;
     private double missesLeft = MOST_MISSES;
     private long countedNanos;
 
-    /** @param stage the kind of stage, for the metrics */
-    public Guessing(Platform platform, String stage) {
+    public Guessing(Platform platform, Stage guessing) {
+        String stage = guessing.scope() == Stage.Scope.SITE ? "site" : "later";
+        isSafe = !guessing.callsFunctions();
         loop = platform.loop();
         countedNanos = loop.nanos();
         hits = counter(platform.metrics(), stage, "hit");
@@ -43,12 +46,17 @@ public final class Guessing {
         }
     }
 
+    /** Whether its stage may see input that no window has. A user's function may never return from that, and can't be abandoned. */
+    public boolean isSafe() {
+        return isSafe;
+    }
+
     public boolean isAllowed() {
         long now = loop.nanos();
         double earned = (double) (now - countedNanos) / (loop.load() < FULL_LOAD ? MISS_NANOS : BUSY_MISS_NANOS);
         missesLeft = Math.min(MOST_MISSES, missesLeft + earned);
         countedNanos = now;
-        return missesLeft >= 1 && !loop.heap().isFull();
+        return isSafe && missesLeft >= 1 && !loop.heap().isFull();
     }
 
     public void hit() {

@@ -66,7 +66,7 @@ public final class Assignment {
         tables = code.sharedTables().stream()
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
-        guessing = new Guessing(context.platform(), "later");
+        guessing = new Guessing(context.platform(), stage);
         baselines = new StageBaselines(this);
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, new FrameCache(context.frames(), 0), wanted);

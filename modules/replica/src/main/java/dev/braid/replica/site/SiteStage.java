@@ -107,7 +107,7 @@ final class SiteStage {
         isReadAtOnce = query.plan().stages().stream()
                 .flatMap(consumer -> consumer.inputs().stream())
                 .anyMatch(edge -> edge.from() == partition.stage() && edge.lagWindows() == 0);
-        guessing = new Guessing(context.platform(), "site");
+        guessing = new Guessing(context.platform(), query.plan().stages().get(partition.stage()));
         memory = context.memory();
         stream = query.logStreamOf(partition.stage());
         // A change to a table with a primary key that turns out late is made again.
@@ -190,6 +190,7 @@ final class SiteStage {
     /** Whether a window's seal will find somebody waiting for it, and the heap has room to spare. */
     boolean mayBeginEarly(long window) {
         return isReadAtOnce
+                && guessing.isSafe()
                 && work.isDivisible()
                 && window < limit
                 && outlets.needed(window)
