@@ -16,19 +16,29 @@ public record HttpLimits(
     /** 32 kbit/s. Over a slower link, a large batch can never be saved. */
     private static final int SLOWEST_BYTES_PER_SECOND = 4 << 10;
 
-    /** Clients must never use up the descriptors that the data files need. */
-    private static final int RESERVED_DESCRIPTORS = 1024;
+    /** Half of the descriptors, up to so many, are for the data files. Each query and each replica keeps one open. */
+    private static final int MOST_RESERVED_DESCRIPTORS = 16_384;
+
+    /** How many clients past the limit get a 429 at a time, before further ones are just closed. */
+    static final int MOST_TURNED_AWAY = 256;
+
+    /** An evicted connection keeps its descriptor until its loop gets round to closing it. */
+    static final int MOST_EXCESS = 2 * MOST_TURNED_AWAY;
 
     /** What a connection holds between requests. */
     static final long CONNECTION_BYTES = 4 << 10;
 
     /** Limits that fit this process's heap and descriptors. */
     public static HttpLimits forThisProcess() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
-        long spareDescriptors = Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS);
+        return of(Runtime.getRuntime().maxMemory(), descriptors);
+    }
+
+    static HttpLimits of(long heapBytes, long descriptors) {
+        long forClients = descriptors - Math.min(descriptors / 2, MOST_RESERVED_DESCRIPTORS);
+        long spareDescriptors = Math.max(forClients / 2, forClients - MOST_EXCESS);
         int connections = Math.clamp(
                 Math.min(HeapUse.CONNECTIONS.mostBytes(heapBytes) / CONNECTION_BYTES, spareDescriptors), 1, 1 << 20);
         return new HttpLimits(connections, HeapUse.BODIES.mostBytes(heapBytes), 30, 300, 10, 60);

@@ -39,9 +39,6 @@ public final class HttpServer {
 
     private static final int ACCEPTS_PER_PASS = 1024;
 
-    /** How many clients past the limit get a 429 at a time, before further ones are just closed. */
-    private static final int MOST_TURNED_AWAY = 256;
-
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
     private static final int READ_BYTES = 64 << 10, READS_PER_PASS = 32;
@@ -191,13 +188,12 @@ public final class HttpServer {
     /** The oldest connection without a token makes way, so that strangers can't shut out a probe. */
     private void admit(Channel channel) {
         int excess = open.get() - limits.connections();
-        if (excess >= MOST_TURNED_AWAY) {
+        if (excess >= HttpLimits.MOST_TURNED_AWAY) {
             HttpLoop crowded = Collections.max(loops, Comparator.comparingInt(HttpLoop::strangers));
             crowded.run(crowded::evictOldestStranger);
             own.handler().overloaded();
         }
-        // An evicted connection keeps its descriptor until its loop gets round to closing it.
-        if (excess >= 2 * MOST_TURNED_AWAY) {
+        if (excess >= HttpLimits.MOST_EXCESS) {
             channel.unsafe().closeForcibly();
             return;
         }
