@@ -284,6 +284,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 - [stream-of-several-ends-a-new-query](stream-of-several-ends-a-new-query.md) ([script](../../checks/regressions/results/stream-of-several-ends-a-new-query.md))
 - [burst-jams-a-narrow-uplink-for-good](burst-jams-a-narrow-uplink-for-good.md)
+- [catch-up-after-a-cut-stalls-a-sound-site](catch-up-after-a-cut-stalls-a-sound-site.md) ([script](../../checks/regressions/limits/catch-up-after-a-cut-stalls-a-sound-site.py))
 - [console-site-loss-stops-all](console-site-loss-stops-all.md)
 - [dead-console-holds-all-logs](dead-console-holds-all-logs.md) ([script](../../checks/regressions/results/dead-console-holds-all-logs.md))
 - [expired-window-waits-for-dead-node](expired-window-waits-for-dead-node.md)
@@ -320,6 +321,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [switching-consoles-off-says-dropped](switching-consoles-off-says-dropped.md) ([script](../../checks/regressions/readers/switching-consoles-off-says-dropped.md))
 - [table-fetch-delays-protected-query](table-fetch-delays-protected-query.md) ([script](../../checks/regressions/isolation/table-fetch-delays-protected-query.md))
 - [unreached-reader-is-never-stale](unreached-reader-is-never-stale.md) ([script](../../checks/regressions/outputs/unreached-reader-is-never-stale.md))
+- [waiting-query-delays-its-job](waiting-query-delays-its-job.md)
 - [wide-result-stalls](wide-result-stalls.md)
 
 ## Sites come and go with no late row or gap
@@ -376,6 +378,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [alerts-with-long-texts-end-nodes](alerts-with-long-texts-end-nodes.md) ([script](../../checks/regressions/placer/alerts-with-long-texts-end-nodes.md))
 - [braces-in-texts-pause-queries](braces-in-texts-pause-queries.md) ([script](../../checks/regressions/isolation/braces-in-texts-pause-queries.md))
 - [computed-texts-end-nodes](computed-texts-end-nodes.md) ([script](../../checks/regressions/isolation/computed-texts-end-nodes.md))
+- [consoles-take-the-last-descriptors](consoles-take-the-last-descriptors.md) ([script](../../checks/regressions/limits/consoles-take-the-last-descriptors.py))
 - [crashing-function-in-several-queries](crashing-function-in-several-queries.md) ([script](../../checks/regressions/isolation/crashing-function-in-several-queries.md))
 - [deep-expression-crash](deep-expression-crash.md)
 - drawn-bad-functions ([script](../../checks/regressions/isolation/drawn-bad-functions.md))
@@ -384,6 +387,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [exit-keeps-a-lock](exit-keeps-a-lock.md) ([script](../../checks/regressions/isolation/exit-keeps-a-lock.md))
 - [explain-kills-placers](explain-kills-placers.md)
 - [export-line-kills-node](export-line-kills-node.md)
+- [export-of-a-quiet-stream-stops-a-member](export-of-a-quiet-stream-stops-a-member.md) ([script](../../checks/regressions/limits/export-of-a-quiet-stream-stops-a-member.py))
 - [export-outgrows-its-share](export-outgrows-its-share.md)
 - [failed-initialiser-ends-all-nodes](failed-initialiser-ends-all-nodes.md) ([script](../../checks/regressions/isolation/failed-initialiser-ends-all-nodes.md))
 - [full-heap-blames-a-bystander](full-heap-blames-a-bystander.md)
@@ -393,9 +397,11 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [function-halts-or-spins](function-halts-or-spins.md) ([script](../../checks/regressions/isolation/function-halts-or-spins.md))
 - [functions-thread-ends-all-nodes](functions-thread-ends-all-nodes.md) ([script](../../checks/regressions/isolation/functions-thread-ends-all-nodes.md))
 - [greeting-outgrows-a-message](greeting-outgrows-a-message.md)
+- [guess-hangs-a-sound-query](guess-hangs-a-sound-query.md) ([script](../../checks/regressions/isolation/guess-hangs-a-sound-query.py))
 - hangs-hold-a-slow-class-for-minutes ([script](../../checks/regressions/isolation/hangs-hold-a-slow-class-for-minutes.md))
 - [idle-buffers-keep-long-texts](idle-buffers-keep-long-texts.md) ([script](../../checks/regressions/isolation/idle-buffers-keep-long-texts.md))
 - [java-function-hangs-or-crashes](java-function-hangs-or-crashes.md) ([script](../../checks/regressions/isolation/java-function-hangs-or-crashes.md))
+- [keyed-one-offs-fill-the-heap](keyed-one-offs-fill-the-heap.md) ([script](../../checks/regressions/limits/keyed-one-offs-fill-the-heap.py))
 - [kills-stop-a-sound-query](kills-stop-a-sound-query.md) ([script](../../checks/regressions/isolation/kills-stop-a-sound-query.md))
 - [known-k13-protected-query-does-not-fit](known-k13-protected-query-does-not-fit.md)
 - [known-k4-snapshots-outside-the-budget](known-k4-snapshots-outside-the-budget.md)
@@ -420,6 +426,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [script-that-swaps-two-tables-ends-all-placers](script-that-swaps-two-tables-ends-all-placers.md) ([script](../../checks/regressions/placer/script-that-swaps-two-tables-ends-all-placers.md))
 - [sharing-a-long-filter-ends-all-placers](sharing-a-long-filter-ends-all-placers.md) ([script](../../checks/regressions/placer/sharing-a-long-filter-ends-all-placers.md))
 - [slow-consoles-fill-heap](slow-consoles-fill-heap.md)
+- [slow-disk-ends-a-member](slow-disk-ends-a-member.md) ([script](../../checks/regressions/limits/slow-disk-ends-a-member.py))
 - [starting-replicas-stop-a-sound-query](starting-replicas-stop-a-sound-query.md) ([script](../../checks/regressions/sql/starting-replicas-stop-a-sound-query.md))
 - [stored-batch-crash-loop](stored-batch-crash-loop.md)
 - [suspension-after-drop-table-ends-placers](suspension-after-drop-table-ends-placers.md) ([script](../../checks/regressions/placer/suspension-after-drop-table-ends-placers.md))
@@ -428,6 +435,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [unread-receipts-fill-heap](unread-receipts-fill-heap.md)
 - [vanished-sources-end-the-trio](vanished-sources-end-the-trio.md) ([script](../../checks/regressions/saving/vanished-sources-end-the-trio.md))
 - [wide-one-off-fills-heap](wide-one-off-fills-heap.md)
+- [woken-agent-stalls-a-busy-trio](woken-agent-stalls-a-busy-trio.md) ([script](../../checks/regressions/limits/woken-agent-stalls-a-busy-trio.py))
 
 ## An acknowledged change of the catalog lasts, and a cluster has one catalog
 
