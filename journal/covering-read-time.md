@@ -11,7 +11,7 @@
 ## The rule
 
 A source covers a moment only once all that had reached its input by then is in a batch. A row's age is judged against the covered point, and its stamp is when it reached the input.
-So a window that waited gets the rows that it would have had, and one that didn't wait counts the source as missing.
+So a window that waited gets the rows that it would have had, and one that didn't wait is not covered. The site marks only the window in which it gave up on the source, as for any probe.
 
 **Parcels.** `ParcelWriter` has no timer. Its input says how far it has read, and each parcel covers that much, with rows or without. For Kafka, the agent notes the clock, asks for each partition's end, and has read up to that time once it has reached them all.
 A backlog comes a partition at a time, so `ArrivalOrder` merges the partitions by their records' timestamps, and pauses those that are ahead.

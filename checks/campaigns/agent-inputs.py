@@ -188,6 +188,16 @@ counts = collections.Counter(number for number, _ in saved)
 if counts != collections.Counter(range(len(made))):
     bug(f"of {len(made)} rows, {len(set(range(len(made))) - set(counts))} are lost and {sum(n > 1 for n in counts.values())} doubled")
 vouched = {w["window"]: w for w in console.windows if first <= w["window"] < last and not w["missing_sources"] and not any(w["window"] in each for each in excused)}
+covered, is_given_up = collections.Counter(), False
+for batch in need(eventually(lambda: c.export("ams-1", first, last)[1] if c.export("ams-1", first, last)[0] == 200 else None), "no export"):
+    for window in range(batch["from"] // 1000, batch["until"] // 1000 + 1):
+        if batch["source"] in ("a", "b") and window not in batch["late_windows"]:
+            covered[window] += min(batch["until"], 1000 * window + 1000) - max(batch["from"], 1000 * window)
+for w in console.windows if probes else []:
+    # A site marks only the window in which it gives up on a source. The agent must not cover the next ones, unless its senders have yet to come back.
+    if is_given_up and (covered[w["window"]] < 1000 or kind == "pushed"):
+        vouched.pop(w["window"], None)
+    is_given_up = w["missing_sources"] or (is_given_up and not any(row["n"] for row in w["rows"]))
 empty = [window - began for window, w in vouched.items() if not any(row["n"] for row in w["rows"])]
 late = sorted(made[n][0] // 1000 - began for n, is_late in saved if is_late and made[n][1] > made[n][0] - 5000 and made[n][0] // 1000 in vouched)
 say(f"{len(made)} rows were saved once each, and {len(vouched)} of {last - first} windows were vouched for")

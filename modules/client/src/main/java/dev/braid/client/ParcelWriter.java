@@ -208,8 +208,7 @@ public final class ParcelWriter implements Closeable {
             spool.sync();
             long openFrom = parcel.sendRecent(listener);
             answeredMillis = clock.millis();
-            // The windows before have closed, and count this source as missing. Their recent rows can still count in a
-            // later one.
+            // The windows before have closed without this source. Their recent rows can still count in a later one.
             from = Math.max(parcel.label().until(), Math.min(openFrom, answeredMillis));
             spool.noteCovered(from, false);
             spool.noteMarks(sender.marks.header());
