@@ -57,6 +57,29 @@ They were compared on paper, and only the chosen ones were built.
 - A recording that is piped in never leaves the pipe empty. A reader that finds only late rows, from its start or for 2 s, covers the present as before.
 - Kafka answers a connection's requests in order, so a question to the consumer waits behind a fetch of a quiet partition. The ends come from the admin client, and a fetch waits 50 ms at most.
 
+## On real processes
+
+[agent-inputs.py](../checks/campaigns/agent-inputs.py) draws cuts, pauses, kills, stops and rivals, and compares every window with what was sent. The machine had three to five times as much work as cores. No run lost or doubled a row.
+
+| Input | Seeds that passed | Of those, from a parcel that 0.7 left | On 0.7 |
+| --- | --- | --- | --- |
+| Kafka | 4, and 1 beside probes | 2 | Seed 2 had 25 empty windows. |
+| Remote write | 3, and 1 beside probes. Two earlier runs found the traps above. | 1 | Seed 2 had 15. |
+| A pipe | 1, and 1 beside probes | | One short run passed. |
+
+The runs beside probes failed at first, because the check expected a mark on every window after the site had given up. The site gives one. The check now asks that the agent leaves those windows uncovered.
+Pushed samples are excused from that: once the site has stopped waiting, the agent covers the present while its senders still back off.
+
+Each of these ran once, with all of 0.8's changes to the agent, among them the order that each row now carries and the memory of samples. The load varied, so they are rough.
+
+| | 0.7 | 0.8 |
+| --- | --- | --- |
+| Avro at 150,000 records a second, all live: the agent's CPU for each | 2.8 µs | 3.3 µs |
+| Remote write from eight senders, on one core | 184,000 a second | 136,000 |
+
+After a pause of 15 s at 80,000 records a second in 16 partitions, an early build was live again within 15 s. With a pause of 60 s, a late build's first run kept only 40,000 a second live before any fault, while a test with its own broker shared its cores.
+The second, without that test, was live within 15 s of the pause's end.
+
 ## Costs
 
 - A Kafka agent commits four times a second while its topic is quiet, where it was two, and eight while it is busy, where it was ten. Each parcel also asks for the partitions' ends.

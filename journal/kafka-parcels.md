@@ -4,6 +4,8 @@
 rows and passed over equal ones. That needed a read token, refused compacted topics and expired records, and left "may count twice" as the only way on. A second guess lost records outright: offsets that named
 another topic's id were left out, so a mirrored group passed for a new one and began at the topic's end (`kafka-mirrored-group-is-ignored`).
 
+[A later change](covering-read-time.md) took the timer out of the writer, and mended some of the rules below.
+
 The options were compared on paper, and only the last was built.
 
 | Option | Verdict |
