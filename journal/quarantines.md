@@ -39,10 +39,11 @@ The model doesn't have trios' logs, tokens of epochs or readers. `ShiftingCutsTe
 - **Frames are not the only way to a window.** `RoutineOutageTest` had a site in quarantine whose consoles were up to date: they had copied windows from other console nodes. That is harmless to a cut in the past, since those nodes report. But a node that has missed a reader's end could run the reader on them. So copies are refused too.
 - **I kept the 66 s for a query whose trios are all in quarantine.** A minute after the cut, a reader of a site's own results was then taken to be starved there. The quarantine now counts only if some trio is mostly free, and its other members have had no session with it for that long.
 - **Leaving a sender out made it look absent.** A subscription says `gone` when all its senders do, and the silent one had kept it from that. So `gone` is held back while a quarantine hides a sender.
+- **I lifted each node as it reported.** That [split a region](bugs/flapping-cable-stops-a-regions-own-feed.md) whose cable failed again at that moment.
 
 ## What it costs
 
-- After an absence of 30 s, or once its site was left out, a node gets frames only after its report and one change of the catalog. Its trio's frames flow to the others at once, but its placed replicas wait too.
+- After an absence of 30 s, or once its site was left out, a node gets frames only after its report and one change of the catalog. That is 3 s more if some that fell silent with it stay away. Its trio's frames flow to the others at once, but its placed replicas wait too.
 - A node that returns while the catalog has no majority stays stale until there is one. Results elsewhere flow as before.
 - Three versions of the catalog for each long absence: imposed, known, lifted. The first shares its version with an epoch, if there is one.
 - The catalog has a new section, an epoch no longer lists silent sites, and a token has one more number.
@@ -52,5 +53,6 @@ It gains something too. A dead node stops being in doubt after about 32 s, not 6
 ## What is left
 
 - A node that restarts on an old disk has forgotten the quarantines until it has caught up with the catalog. It would have to do that at the site in doubt, in touch with a node in quarantine and with no mate that knows better.
+- A node that went into quarantine earlier, and returns while its region is cut off, gets none of the region's feeds until the cut heals.
 - A query that reads only suspended sites can be dropped and its name used again, while cut-off consoles there still get the old one. Keeping it would hold every site's input for good.
 - Whoever hands held windows' frames from one variant to the next must not let a node in quarantine use those that it had before. The proof counts on a new epoch fetching them again.

@@ -326,6 +326,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## Sites come and go with no late row or gap
 
+- [flapping-cable-stops-a-regions-own-feed](flapping-cable-stops-a-regions-own-feed.md) ([script](../../checks/regressions/sites/flapping-cable-stops-a-regions-own-feed.md))
 - [absent-site-never-rejoins](absent-site-never-rejoins.md) ([script](../../checks/regressions/catalog/absent-site-never-rejoins.md))
 - [added-site-never-opens](added-site-never-opens.md)
 - [added-sites-stay-shut](added-sites-stay-shut.md)

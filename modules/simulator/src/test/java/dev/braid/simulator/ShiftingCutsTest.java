@@ -81,6 +81,33 @@ class ShiftingCutsTest extends OutageScenario {
         watchTheNewReader();
     }
 
+    /** Its sites are not heard at the same moment, and must not end up on two sides of a quarantine. */
+    @Test
+    void aRegionsFeedLastsThroughACableThatFlaps() {
+        start(1, 7, STREAM + """
+                CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
+                CREATE QUERY q WITH (regional_feeds = 'always') AS SELECT site, COUNT(*) AS n FROM measurements GROUP BY site;""");
+        var feed = new Console(cluster, cluster.topology.site("s1"), 0, "q.r1", now(), deliveries);
+        Predicate<Machine> region = at("s1").or(at("s6"));
+        Runnable heal = world.network().cut(region, region.negate());
+        for (int flap = 0; flap < 4; flap++) {
+            run(40);
+            int before = quarantined();
+            heal.run();
+            await(20, () -> quarantined() < before);
+            run(0.1 * flap);
+            heal = world.network().cut(region, region.negate());
+            run(15.9);
+            assertThat(now() - feed.nextWindow()).as("flap %d", flap).isLessThan(3);
+        }
+    }
+
+    private int quarantined() {
+        return cluster.catalog().quarantines().stream()
+                .mapToInt(each -> each.nodes().size())
+                .sum();
+    }
+
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("cuts.seeds", 4)).map(n -> n + Long.getLong("cuts.firstSeed", 10));
     }

@@ -23,10 +23,15 @@ public final class Quarantines {
     /** A restart or a short cut is over by then, and needs no word from the placer to go on. */
     private static final long SILENT_NANOS = Seconds.nanos(30);
 
+    /** Nodes that came back together have all reported once one has been in touch for so long. */
+    private static final long TOGETHER_MILLIS = 3000;
+
     private final ClusterView view;
 
-    /** For each node that is back, the catalog's version then. Queries may have ended without its word up to that one. */
-    private final Map<NodeId, Long> owedVersions = new HashMap<>();
+    /** @param owedVersion the catalog's when it was first heard. Queries may have ended without its word up to that one. */
+    private record Return(long owedVersion, long sinceMillis) {}
+
+    private final Map<NodeId, Return> returns = new HashMap<>();
 
     public Quarantines(ClusterView view) {
         this.view = view;
@@ -69,18 +74,31 @@ public final class Quarantines {
 
     private void liftReturned(ClusterState state, Draft draft, Predicate<NodeId> knowsOfAll) {
         Set<NodeId> all = quarantined(draft);
-        owedVersions.keySet().removeIf(node -> !all.contains(node) || view.report(node) == null);
-        Predicate<NodeId> isOver = node -> !state.topology().contains(node)
-                || (view.report(node) instanceof NodeReport report
-                        && report.version()
-                                >= owedVersions.computeIfAbsent(
-                                        node, _ -> state.catalog().version())
-                        && knowsOfAll.test(node));
-        draft.quarantines.replaceAll(each -> new Quarantine(
-                each.version(),
-                each.firstWindow(),
-                each.nodes().stream().filter(isOver.negate()).toList()));
+        returns.keySet().removeIf(node -> !all.contains(node) || view.report(node) == null);
+        for (NodeId node : all)
+            if (view.report(node) != null)
+                returns.putIfAbsent(node, new Return(state.catalog().version(), view.millis()));
+        Predicate<NodeId> isInformed = node -> returns.get(node) instanceof Return back
+                && view.report(node) instanceof NodeReport report
+                && report.version() >= back.owedVersion
+                && knowsOfAll.test(node);
+        draft.quarantines.replaceAll(each -> {
+            List<NodeId> nodes =
+                    each.nodes().stream().filter(state.topology()::contains).toList();
+            // If a cable failed again with only some of a region lifted, the rest would lose its feed.
+            boolean mayLift =
+                    nodes.stream().allMatch(isInformed) || nodes.stream().anyMatch(this::hasStayed);
+            return new Quarantine(
+                    each.version(),
+                    each.firstWindow(),
+                    mayLift ? nodes.stream().filter(isInformed.negate()).toList() : nodes);
+        });
         draft.quarantines.removeIf(each -> each.nodes().isEmpty());
+    }
+
+    private boolean hasStayed(NodeId node) {
+        return returns.get(node) instanceof Return back
+                && view.millis() - Seconds.toMillis(view.reportAgeNanos(node)) - back.sinceMillis >= TOGETHER_MILLIS;
     }
 
     /** No trio can starve a query that reads only results, so it can't end while silent nodes are free. */
