@@ -490,6 +490,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## A table outlives its input and any one disk
 
+- [moved-volumes-stop-every-table-query](moved-volumes-stop-every-table-query.md) ([script](../../checks/regressions/tables/moved-volumes-stop-every-table-query.md))
 - [accept-loss-loses-checkpointed-table](accept-loss-loses-checkpointed-table.md) ([script](../../checks/regressions/tables/accept-loss-loses-checkpointed-table.md))
 - [accept-loss-silences-long-queries](accept-loss-silences-long-queries.md) ([script](../../checks/regressions/results/accept-loss-silences-long-queries.md))
 - [accepted-loss-of-a-site-takes-the-tables](accepted-loss-of-a-site-takes-the-tables.md) ([script](../../checks/regressions/tables/accepted-loss-of-a-site-takes-the-tables.md))
