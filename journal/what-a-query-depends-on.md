@@ -43,8 +43,17 @@ The [design of 0.7](results-as-input.md) said that an input can gain columns, an
 0.7 stored none, so the upgrade guesses: the present columns, those of the input's version at the reader's start, and those in the plan. To these it adds any that the planner misses, with each type in turn.
 A guess counts only if the text then scans and gives the very columns that the stored plan does. With none, the reader keeps its stored plan.
 
-A replacement is planned on the present columns, so that `SELECT *` picks up new ones. If that would empty a table, it is planned without the gained columns that it doesn't name, and that plan is taken if its output is the same.
+A replacement is planned on the present columns, so that `SELECT *` picks up new ones. If that would empty a table, it is planned on each input's earlier columns in turn, and that plan is taken if it means the same.
 Otherwise such a reader could never have been mended.
+
+| How to tell that it means the same | Verdict |
+| --- | --- |
+| The text's outline doesn't mention the column, and the output is the same | Tried first, and [wrong](bugs/replaced-reader-takes-a-column-from-the-wrong-table.md). Outlines skip most columns' names. |
+| No word of the text is the column's name | Misses `SELECT DISTINCT *` and lists of aliases, and refuses an alias that is spelt like the column. |
+| **Bind it both ways, drop the columns that nothing reads, and compare** | Chosen. It knows no syntax, and any difference is a refusal. |
+
+The comparison leaves out one thing: how a `LATEST` or an `ASOF JOIN` chooses among a key's rows of one time. That is part of the table, which is what is being kept.
+A `ROW_NUMBER` or `LAG` straight over the table breaks its own ties by all columns, so such a replacement is refused unless it selects its columns first.
 
 ## Checks
 

@@ -717,6 +717,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [narrower-input-refuses-every-upgrade](narrower-input-refuses-every-upgrade.md) ([script](../../checks/regressions/readers/narrower-input-refuses-every-upgrade.md))
 - [overtaken-batch-is-late](overtaken-batch-is-late.md)
 - [readers-stop-after-a-switch-beside-one-dead-node](readers-stop-after-a-switch-beside-one-dead-node.md) ([script](../../checks/regressions/readers/readers-stop-after-a-switch-beside-one-dead-node.md))
+- [replaced-reader-takes-a-column-from-the-wrong-table](replaced-reader-takes-a-column-from-the-wrong-table.md) ([script](../../checks/regressions/readers/replaced-reader-takes-a-column-from-the-wrong-table.md))
 - [switch-beside-a-cut-off-region-stops-a-query](switch-beside-a-cut-off-region-stops-a-query.md) ([script](../../checks/regressions/readers/switch-beside-a-cut-off-region-stops-a-query.md))
 - [switch-empties-a-table-over-results](switch-empties-a-table-over-results.md) ([script](../../checks/regressions/readers/switch-empties-a-table-over-results.md))
 - [switch-with-half-renewed-certificate-ends-all-nodes](switch-with-half-renewed-certificate-ends-all-nodes.md) ([script](../../checks/regressions/readers/switch-with-half-renewed-certificate-ends-all-nodes.md))

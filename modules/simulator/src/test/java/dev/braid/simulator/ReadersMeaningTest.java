@@ -84,11 +84,27 @@ class ReadersMeaningTest extends ScriptScenario {
         startAndChangeTheInputs();
         run(KNOWN);
         run(KNOWN.replace("COUNT(*)", "COUNT(n)"));
+        run(KNOWN.replace("COUNT(*)", "MAX(n) most, COUNT(*)"));
+        run(KNOWN);
         assertThat(countOf("known")).isEqualTo(keys);
         assertThat(send("POST queries", KNOWN.replace("COUNT(*)", "COUNT(most)")))
                 .isEqualTo(409);
         run("CREATE OR REPLACE QUERY starred AS SELECT * FROM q");
         assertThat(newest("starred").plan().output().describe()).contains("most");
+    }
+
+    /** Each also plans without the gained column, and gives the same columns then. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT COUNT(*) AS n FROM (SELECT target, rtt_us AS most FROM measurements) m WHERE EXISTS (SELECT 1 FROM %s l WHERE l.target = m.target AND most > 100)",
+                "SELECT COUNT(*) AS n FROM (SELECT DISTINCT * FROM q) d JOIN %s l ON l.target = d.target"
+            })
+    void aReplacementThatMeansSomethingElseWithoutTheNewColumnIsRefused(String select) {
+        startAndChangeTheInputs();
+        String table = "LATEST(TABLE q, DESCRIPTOR(window_time), DESCRIPTOR(target))";
+        assertThat(send("POST queries", "CREATE OR REPLACE QUERY known AS " + select.formatted(table)))
+                .isEqualTo(409);
     }
 
     @Test

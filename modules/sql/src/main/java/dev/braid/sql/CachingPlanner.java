@@ -42,6 +42,11 @@ public class CachingPlanner implements Planner {
     }
 
     @Override
+    public boolean meansTheSame(List<String> earlier, String query, Map<String, Results> others) {
+        return planner.meansTheSame(earlier, query, others);
+    }
+
+    @Override
     public List<Outline> outline(String script) {
         return planner.outline(script);
     }

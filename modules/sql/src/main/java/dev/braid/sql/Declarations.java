@@ -212,6 +212,14 @@ final class Declarations {
         return new Planner.DeclaredName(name, statement.sql(), statement.replace());
     }
 
+    /** Equal for two bindings of a query only if they read the same columns to the same end. */
+    Relation meaningOf(Statement.Query query) {
+        return budget.statement(() -> {
+            Relation bound = bind(query.select());
+            return new Relation(Optimizer.withUsedColumns(bound.rel()), bound.names(), bound.order());
+        });
+    }
+
     /** As the relation spells it. */
     private static @Nullable String tenantColumn(@Nullable String asked, Relation relation, Statement statement) {
         if (asked == null) return null;

@@ -5,6 +5,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.TimeBounds;
+import dev.braid.sql.bind.Relation;
 import dev.braid.sql.script.Misreadings;
 import dev.braid.sql.script.Outlines;
 import dev.braid.sql.script.Script;
@@ -66,6 +67,18 @@ public final class SqlPlanner implements Planner {
     @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
         return plan(new Declarations(queries, true), earlier, Script.parse(script));
+    }
+
+    @Override
+    public boolean meansTheSame(List<String> earlier, String query, Map<String, Results> others) {
+        return meaning(earlier, query, queries).equals(meaning(earlier, query, others));
+    }
+
+    private static Relation meaning(List<String> earlier, String query, Map<String, Results> inputs) {
+        var declarations = new Declarations(inputs, false);
+        plan(declarations, earlier, List.of());
+        return declarations.meaningOf(
+                (Statement.Query) Script.parse(query).getFirst().body());
     }
 
     private static List<Declaration> plan(Declarations declarations, List<String> earlier, List<Statement> statements) {

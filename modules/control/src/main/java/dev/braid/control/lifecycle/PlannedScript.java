@@ -7,14 +7,11 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
-import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -30,10 +27,10 @@ public record PlannedScript(String sql, Definitions basis, Outliner outliner, Li
         var earlier = new ArrayList<>(used);
         for (Planner.Declaration declared : planner.reading(state.results())
                 .planStartingAt(used, sql, startMillis, query -> exists(state, query))) {
-            Outline outline = outliner.of(declared.sql());
+            outliner.of(declared.sql());
             declarations.add(
                     declared instanceof Planner.DeclaredQuery query
-                            ? keepingTables(planner, state, earlier, query, outline)
+                            ? keepingTables(planner, state, earlier, query)
                             : declared);
             if (declared instanceof Planner.DeclaredName
                     || declared instanceof Planner.DeclaredStream
@@ -44,37 +41,38 @@ public record PlannedScript(String sql, Definitions basis, Outliner outliner, Li
 
     /**
      * A LATEST over results holds all their columns, so one that an input has gained would make it another table, and an empty one. A replacement that
-     * neither names nor shows such a column therefore doesn't see it.
+     * means the same without such a column therefore doesn't see it.
      */
     private static Planner.DeclaredQuery keepingTables(
-            Planner planner, ClusterState state, List<String> earlier, Planner.DeclaredQuery query, Outline outline) {
+            Planner planner, ClusterState state, List<String> earlier, Planner.DeclaredQuery query) {
         if (!(state.newest(query.name()) instanceof Query old)
                 || !state.existingQueries().contains(old)
                 || lostTables(old, query) == 0) return query;
         Map<String, Planner.Results> bound = state.definitions().reads().get(Definitions.key(old));
         if (bound == null) return query;
-        var seen = new TreeMap<>(query.reads());
-        seen.replaceAll((input, present) ->
-                bound.get(input) instanceof Planner.Results then ? without(present, then, outline) : present);
-        if (seen.equals(query.reads())) return query;
-        try {
-            var same = (Planner.DeclaredQuery)
-                    planner.reading(seen).plan(earlier, query.sql()).getFirst();
-            return same.plan().output().equals(query.plan().output()) && lostTables(old, same) < lostTables(old, query)
-                    ? same
-                    : query;
-        } catch (SqlException _) {
-            return query;
+        Planner.DeclaredQuery best = query;
+        for (Map.Entry<String, Planner.Results> input : query.reads().entrySet()) {
+            if (!(bound.get(input.getKey()) instanceof Planner.Results known)) continue;
+            var seen = new TreeMap<>(best.reads());
+            seen.put(input.getKey(), stillThere(known, input.getValue()));
+            if (seen.equals(best.reads())) continue;
+            try {
+                var narrower = (Planner.DeclaredQuery)
+                        planner.reading(seen).plan(earlier, query.sql()).getFirst();
+                if (planner.reading(query.reads()).meansTheSame(earlier, query.sql(), seen)) best = narrower;
+            } catch (SqlException _) {
+                // The text needs a column that this input has gained.
+            }
         }
+        return lostTables(old, best) < lostTables(old, query) ? best : query;
     }
 
-    /** The present columns that a reader knew, in their order of the time, and those that its new text names. */
-    private static Planner.Results without(Planner.Results present, Planner.Results known, Outline text) {
-        var columns = new LinkedHashSet<>(known.columns().fields());
-        columns.retainAll(present.columns().fields());
-        for (Field field : present.columns().fields())
-            if (text.mentions().contains(field.name().toLowerCase(Locale.ROOT))) columns.add(field);
-        return new Planner.Results(new Schema(List.copyOf(columns)), present.latenessWindows());
+    /** The present columns that a reader knew, in their order of the time. */
+    private static Planner.Results stillThere(Planner.Results known, Planner.Results present) {
+        List<Field> columns = known.columns().fields().stream()
+                .filter(present.columns().fields()::contains)
+                .toList();
+        return new Planner.Results(new Schema(columns), present.latenessWindows());
     }
 
     private static long lostTables(Query old, Planner.DeclaredQuery next) {

@@ -82,6 +82,11 @@ public interface Planner {
         return plan(earlier, script);
     }
 
+    /** Whether a query that plans on both means on these results what it does on the planner's, apart from how a LATEST breaks ties. */
+    default boolean meansTheSame(List<String> earlier, String query, Map<String, Results> others) {
+        return false;
+    }
+
     /** Plans a script's changes to tables, each on what the statements before it have declared. */
     default List<DeclaredChange> planChanges(List<String> earlier, String script) {
         throw new UnsupportedOperationException();

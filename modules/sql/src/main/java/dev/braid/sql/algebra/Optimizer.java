@@ -11,9 +11,11 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Rel.Calc;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Moves filters towards the streams and drops what nothing reads, in one pass from the result down. */
@@ -27,7 +29,9 @@ public final class Optimizer {
     /** Which filters on a table's key go down to its input. */
     private enum BelowTables {
         NONE,
-        ON_PLACES
+        ON_PLACES,
+        /** No filter does, and a table keeps only the columns that are read from it. */
+        USED_COLUMNS
     }
 
     private Optimizer(BelowTables belowTables) {
@@ -41,6 +45,11 @@ public final class Optimizer {
     /** With every table computed over all of its sites, whichever the query wants. Null if there is no table. */
     public static @Nullable Rel optimizeWithWholeTables(Rel rel) {
         return hasTable(rel) ? new Optimizer(BelowTables.NONE).run(rel) : null;
+    }
+
+    /** For comparing, not for running: it lacks the columns that a table holds only to break ties. */
+    public static Rel withUsedColumns(Rel rel) {
+        return new Optimizer(BelowTables.USED_COLUMNS).run(rel);
     }
 
     private static boolean hasTable(Rel rel) {
@@ -70,9 +79,15 @@ public final class Optimizer {
             case Rel.Span span -> span(span, filters, columns);
             case Rel.Aggregate aggregate -> aggregates.rewrite(aggregate, filters, columns);
             case Rel.Join join -> new JoinRewrite(this, asInner(join, filters)).rewrite(filters, columns);
-            case Rel.Latest latest -> latest(latest, filters, columns);
+            case Rel.Latest latest ->
+                belowTables == BelowTables.USED_COLUMNS
+                        ? usedOf(latest, filters, columns)
+                        : latest(latest, filters, columns);
             case Rel.TopN top -> topN(top, filters, columns);
-            case Rel.Sequence sequence -> sequence(sequence, filters, columns);
+            case Rel.Sequence sequence ->
+                belowTables == BelowTables.USED_COLUMNS && sequence.succession() instanceof Succession.Carry carry
+                        ? usedOf(sequence, carry, filters, columns)
+                        : sequence(sequence, filters, columns);
         };
     }
 
@@ -123,14 +138,19 @@ public final class Optimizer {
     }
 
     /** Without the added columns that nothing reads, so a query's plan and tables stay the same when its stream grows. Any column of a query's results may come and go. */
-    private static Calc scan(Rel.Scan scan, List<Expr> filters, List<Expr> columns) {
+    private Calc scan(Rel.Scan scan, List<Expr> filters, List<Expr> columns) {
         List<Field> fields = scan.schema().fields();
         List<Integer> used = Exprs.used(Lists.concat(filters, columns));
         int count = fields.size();
         while (fields.get(count - 1).added() && !used.contains(count - 1)) count--;
         List<Integer> own =
                 Lists.filter(Lists.upTo(count), column -> !scan.readsResults() || column == 0 || used.contains(column));
-        if (own.size() == fields.size()) return new Calc(scan, filters, columns);
+        if (belowTables == BelowTables.USED_COLUMNS && scan.readsResults())
+            own = own.stream()
+                    .sorted(Comparator.comparing(
+                            column -> column == 0 ? "" : fields.get(column).name()))
+                    .toList();
+        else if (own.size() == fields.size()) return new Calc(scan, filters, columns);
         List<Integer> kept = Lists.concat(own, Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
         return new Calc(
                 new Rel.Scan(scan.stream(), new Schema(Lists.map(own, fields::get))),
@@ -180,7 +200,7 @@ public final class Optimizer {
                 timeless,
                 filter -> Exprs.readsOnly(filter, latest.keys()::contains)
                         && switch (belowTables) {
-                            case NONE -> false;
+                            case NONE, USED_COLUMNS -> false;
                             case ON_PLACES -> !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column));
                         });
         Optimizer own = ofTables.computeIfAbsent(latest.input(), _ -> new Optimizer(belowTables));
@@ -192,6 +212,44 @@ public final class Optimizer {
                         own.whole(latest.input(), onKeys), keys, latest.timeColumn(), deleted, latest.lateLookUps()),
                 Lists.filter(filters, filter -> !timeless.contains(filter)),
                 columns);
+    }
+
+    private Calc usedOf(Rel.Latest latest, List<Expr> filters, List<Expr> columns) {
+        // In the order of their use, so that the input's own order doesn't count.
+        List<Integer> kept = Stream.of(
+                        latest.keys(), List.of(latest.timeColumn()), Exprs.used(Lists.concat(filters, columns)))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        return new Calc(
+                new Rel.Latest(
+                        narrowed(latest.input(), List.of(), kept).orInput(),
+                        Lists.map(latest.keys(), kept::indexOf),
+                        kept.indexOf(latest.timeColumn()),
+                        null),
+                Lists.map(filters, filter -> Exprs.narrow(filter, kept)),
+                Lists.map(columns, column -> Exprs.narrow(column, kept)));
+    }
+
+    /** An ASOF JOIN carries all of its right side's columns, and breaks ties by them as its table does. */
+    private Calc usedOf(Rel.Sequence sequence, Succession.Carry carry, List<Expr> filters, List<Expr> columns) {
+        int width = sequence.input().width(), toCopy = width - carry.from();
+        List<Integer> used = Exprs.used(Lists.concat(filters, columns));
+        List<Integer> carried = Lists.filter(
+                Lists.upTo(carry.to()),
+                column -> column >= carry.from() && (used.contains(column) || used.contains(column + toCopy)));
+        List<Integer> kept = Lists.filter(
+                Lists.upTo(width),
+                column -> column < carry.from() || carried.contains(column) || used.contains(column));
+        List<Integer> given = Lists.concat(kept, Lists.map(carried, column -> column + toCopy));
+        return new Calc(
+                new Rel.Sequence(
+                        narrowed(sequence.input(), List.of(), kept).orInput(),
+                        sequence.groups(),
+                        Lists.filter(sequence.order(), key -> key.column() < carry.from()),
+                        new Succession.Carry(carry.takes(), carry.from(), carry.from() + carried.size())),
+                Lists.map(filters, filter -> Exprs.narrow(filter, given)),
+                Lists.map(columns, column -> Exprs.narrow(column, given)));
     }
 
     /** Whether a column is a copy of some stream's site or region. */
