@@ -10,6 +10,7 @@ import dev.braid.operators.Engine;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,6 +83,24 @@ class InputOrderTest {
             }
             assertThat(frames).allSatisfy(frame -> assertThat(frame).isEqualTo(frames.getFirst()));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "ARG_MAX, LAG and rankings go by the stamp",
+            with = "expected: .*later.* but was: .*moved")
+    void aRowThatKeptItsTimeFollowsAMovedOneInArgMax() {
+        changes.add(new Change(1, "moved", START + 900, START + 100, 1, 0));
+        changes.add(new Change(1, "later", START + 200, START + 200, 2, 0));
+        check("SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS tag FROM r GROUP BY n");
+    }
+
+    @Test
+    @ExpectedToFail(because = "Release 0.7 saved only a row's stamp", with = "expected: .*later.* but was: .*moved")
+    void aRowFollowsOneThatRelease07Moved() {
+        changes.add(new Change(1, "moved", START + 900, START + 100, 0, 0));
+        changes.add(new Change(1, "later", START + 1500, START + 200, 1, 1));
+        check("SELECT * FROM r");
     }
 
     /** Own times are whole seconds, so that many tie. */

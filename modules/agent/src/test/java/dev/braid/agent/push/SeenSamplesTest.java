@@ -3,11 +3,20 @@ package dev.braid.agent.push;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.agent.formats.SampleId;
+import dev.braid.testing.ExpectedToFail;
 import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SeenSamplesTest {
+    @Test
+    @ExpectedToFail(because = "Only a series' last two samples are remembered", with = "the first of three")
+    void anOlderSampleIsKnownToo() {
+        var seen = new SeenSamples();
+        for (int sample = 1; sample <= 3; sample++) seen.add(new SampleId(7, sample));
+        assertThat(seen.has(new SampleId(7, 1))).as("the first of three").isTrue();
+    }
+
     /** A copy stands for a restart. */
     @Test
     void aSeriesIsForgottenOnlyAfterTheMostOthersHaveCome() throws IOException {
