@@ -18,8 +18,10 @@ A backlog comes a partition at a time, so `ArrivalOrder` merges the partitions b
 
 **Pushed requests.** The backlog is at the sender, which sends nothing new until it has an answer. So an empty inbox proves nothing after a stall. While the site still waits, `CatchUp` covers time only as far as the slowest sender's samples have come, and waits for each sender that it has answered.
 It ends when they fall silent, or when the samples stop gaining on the clock. That is a guess, which costs time when it is wrong: up to 6 s for a sender that doesn't return.
+A request that begins during that is sorted by time, since a backlog may come series by series. The log counts a request's first rows, so it keeps a sorted request under another key, and one that 0.7 began goes on unsorted.
 
 **Pipes.** The timer stays, since rows go to a spool and never wait for the site. `WatchedPipe` knows when the pipe was last empty, and `ReadTime` stops the timer once that is over a second ago. The rows then keep their own times, and take the covered point with them.
+While they gain on the clock, and for a second more, an empty pipe proves nothing, since a slower stage may come before it.
 
 ## One owner
 
@@ -51,6 +53,8 @@ They were compared on paper, and only the chosen ones were built.
 - An agent that loses its whole network sees the brokers fail first. If it then kept offering its last batch, that would arrive at the heal and free the held windows. So the site must answer, and the brokers fail after that.
 - Just after a freeze, a pipe's reader seems to be waiting though the pipe is full. A wait counts only once it has been seen twice.
 - The first `CatchUp` counted the requests that it was owed. The campaign showed one shard's requests passing for another's, which was still backing off, and whose 15 rows were then late. Those that were turned away are now awaited by their digests.
+- It took 500 ms of silence for a backlog's end. But Prometheus also backs off, for up to 5 s, while its own queue is full. Samples that stop over 2.5 s behind now get 6 s.
+- It counted a new run's first wait among the 8 s in which samples must gain on the clock. That wait turns an early sender away, whose next try came too late.
 - It also looked for a stall only before it waited for a request. A freeze within that wait gave four empty windows.
 - A question that loses a race with the last agent's batch gets a 409 that says nothing yet. It was taken as final, which could end a successor, and is now asked again.
 - A draft asked for a rebalance only when it had some partitions. A member that inherits none, as after its topic was deleted, then never got any. `topic-made-again-skips-records` showed it.

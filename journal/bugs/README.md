@@ -805,6 +805,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [agent-drops-values-of-added-column](agent-drops-values-of-added-column.md) ([script](../../checks/regressions/connectors/agent-drops-values-of-added-column.md))
 - agent-needs-its-own-name-to-resolve ([script](../../checks/regressions/senders/agent-needs-its-own-name-to-resolve.md))
 - [agent-stays-behind-on-narrow-link](agent-stays-behind-on-narrow-link.md) ([script](../../checks/regressions/senders/agent-stays-behind-on-narrow-link.md))
+- [backlog-by-series-gives-short-windows](backlog-by-series-gives-short-windows.md) ([script](../../checks/regressions/connectors/backlog-by-series-gives-short-windows.md))
 - [blocked-routes-agent-ignores-sigterm](blocked-routes-agent-ignores-sigterm.md) ([script](../../checks/regressions/senders/blocked-routes-agent-ignores-sigterm.md))
 - [capital-value-column-stays-null](capital-value-column-stays-null.md) ([script](../../checks/regressions/connectors/capital-value-column-stays-null.md))
 - [changed-address-forgets-pushed-requests](changed-address-forgets-pushed-requests.md) ([script](../../checks/regressions/connectors/changed-address-forgets-pushed-requests.md))
@@ -816,6 +817,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [empty-entry-drops-a-traceroute](empty-entry-drops-a-traceroute.md) ([script](../../checks/regressions/senders/empty-entry-drops-a-traceroute.md))
 - [expired-backlog-ends-the-agent](expired-backlog-ends-the-agent.md) ([script](../../checks/regressions/senders/expired-backlog-ends-the-agent.md))
 - [far-duplicates-count-as-pings](far-duplicates-count-as-pings.md) ([script](../../checks/regressions/connectors/far-duplicates-count-as-pings.md))
+- [filtered-pipe-gives-empty-windows](filtered-pipe-gives-empty-windows.md) ([script](../../checks/regressions/connectors/filtered-pipe-gives-empty-windows.md))
 - [fping-loop-counts-twice](fping-loop-counts-twice.md)
 - [full-spool-is-never-sent](full-spool-is-never-sent.md) ([script](../../checks/regressions/senders/full-spool-is-never-sent.md))
 - [ingest-list-leads-to-other-site](ingest-list-leads-to-other-site.md)
@@ -869,6 +871,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [probe-py-one-row-costs-others](probe-py-one-row-costs-others.md) ([script](../../checks/regressions/senders/probe-py-one-row-costs-others.md))
 - [probe-py-rounds-decimals](probe-py-rounds-decimals.md) ([script](../../checks/regressions/senders/probe-py-rounds-decimals.md))
 - [probe-that-changes-node-is-late](probe-that-changes-node-is-late.md) ([script](../../checks/regressions/late-rows/probe-that-changes-node-is-late.md))
+- [prometheus-backlog-gives-empty-windows](prometheus-backlog-gives-empty-windows.md) ([script](../../checks/regressions/connectors/prometheus-backlog-gives-empty-windows.md))
 - prometheus-feeds-measurements ([script](../../checks/regressions/connectors/prometheus-feeds-measurements.md))
 - [prometheus-repeats-count-again](prometheus-repeats-count-again.md) ([script](../../checks/regressions/connectors/prometheus-repeats-count-again.md))
 - [proxys-404-passes-for-a-nodes](proxys-404-passes-for-a-nodes.md) ([script](../../checks/regressions/senders/proxys-404-passes-for-a-nodes.md))
@@ -887,6 +890,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [replay-forgets-routes-it-never-withdrew](replay-forgets-routes-it-never-withdrew.md)
 - [restart-with-earlier-clock-overwrites-spool](restart-with-earlier-clock-overwrites-spool.md) ([script](../../checks/regressions/senders/restart-with-earlier-clock-overwrites-spool.md))
 - [restarted-agent-repeats-a-whole-run](restarted-agent-repeats-a-whole-run.md)
+- [restarted-agent-turns-prometheus-away](restarted-agent-turns-prometheus-away.md) ([script](../../checks/regressions/connectors/restarted-agent-turns-prometheus-away.md))
 - [routes-agent-deaf-after-restart-in-outage](routes-agent-deaf-after-restart-in-outage.md) ([script](../../checks/regressions/senders/routes-agent-deaf-after-restart-in-outage.md))
 - [routes-agent-never-starts-beside-dead-node](routes-agent-never-starts-beside-dead-node.md) ([script](../../checks/regressions/senders/routes-agent-never-starts-beside-dead-node.md))
 - [rows-after-a-freeze-get-old-times](rows-after-a-freeze-get-old-times.md)

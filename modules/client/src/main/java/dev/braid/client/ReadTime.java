@@ -14,6 +14,11 @@ final class ReadTime {
     /** A reader that has found only late rows, and no end of them, for so many cuts or from the start, has a recording. That says nothing of the present. */
     private static final int CUTS_OF_A_RECORDING = 8;
 
+    /** A slow stage before a pipe leaves it empty amid a backlog. So emptiness counts only so many cuts after the rows last gained on the clock. */
+    private static final int CUTS_OF_A_PAUSE = 4;
+
+    private static final long LEAST_GAIN_MILLIS = 250;
+
     private @Nullable LongSupplier drainedAt;
     private long readUntil = Long.MAX_VALUE;
     private long lastCutMillis;
@@ -22,6 +27,9 @@ final class ReadTime {
     private boolean hasWaited;
     private boolean hasLateRows;
     private int lateCuts;
+    private long stampAtLastCut;
+    private long leastLagMillis = Long.MAX_VALUE;
+    private int backlogCuts;
 
     /** @param input gives a time at which all that had reached the input had been added */
     void watch(@Nullable LongSupplier input, long nowMillis) {
@@ -53,8 +61,11 @@ final class ReadTime {
 
     /** Call it once for each cut. */
     long coverable(long nowMillis) {
-        if (drainedAt != null) readUntil = drainedAt.getAsLong();
-        else readUntil = hasWaited ? Math.min(readUntil, lastCutMillis) : Long.MAX_VALUE;
+        noteGain(nowMillis);
+        if (drainedAt != null) {
+            long drained = drainedAt.getAsLong();
+            if (backlogCuts == 0) readUntil = drained;
+        } else readUntil = hasWaited ? Math.min(readUntil, lastCutMillis) : Long.MAX_VALUE;
         boolean isRead = Math.max(readUntil, newestStamp) >= nowMillis - MOST_LAG_MILLIS;
         if (readUntil >= nowMillis - MOST_LAG_MILLIS) lateCuts = 0;
         else if (hasLateRows)
@@ -63,5 +74,16 @@ final class ReadTime {
         hasLateRows = false;
         lastCutMillis = nowMillis;
         return isRead || lateCuts == CUTS_OF_A_RECORDING ? nowMillis : Math.max(readUntil, newestStamp);
+    }
+
+    private void noteGain(long nowMillis) {
+        long lag = nowMillis - newestStamp;
+        if (backlogCuts == 0 || nowMillis - lastCutMillis > MOST_LAG_MILLIS) leastLagMillis = Long.MAX_VALUE;
+        if (lag <= MOST_LAG_MILLIS) backlogCuts = 0;
+        else if (newestStamp > stampAtLastCut && lag < leastLagMillis - LEAST_GAIN_MILLIS) {
+            leastLagMillis = lag;
+            backlogCuts = CUTS_OF_A_PAUSE;
+        } else if (backlogCuts > 0) backlogCuts--;
+        stampAtLastCut = newestStamp;
     }
 }

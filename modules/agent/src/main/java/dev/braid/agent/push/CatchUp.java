@@ -22,12 +22,20 @@ final class CatchUp {
     /** Samples that don't gain on the clock for so long are no backlog. */
     private static final long MOST_FUTILE_MILLIS = 8000;
 
+    /** Samples that stop further behind than this may have more to follow: Prometheus also backs off while its own queue is full. */
+    private static final long LEAST_BACKLOG_MILLIS = 2500;
+
     private boolean isBehind;
     private boolean isOn;
     private long usualDelayMillis;
     private long leastLagMillis;
     private long gainedMillis;
     private long notedMillis;
+    private long lagMillis;
+    private long answeredMillis;
+
+    /** A new run first waits for all senders, and no samples can gain on the clock meanwhile. */
+    private boolean isFirstWait;
 
     /** So many senders have had an answer, and not come back since. */
     private int owed;
@@ -44,7 +52,7 @@ final class CatchUp {
         long lag = awaitedFrom == 0 ? 0 : nowMillis - awaitedFrom;
         boolean wasBehind = isBehind, hasStalled = nowMillis - notedMillis > NEXT_TRY_MILLIS + MOST_LAG_MILLIS;
         isBehind = lag > MOST_LAG_MILLIS;
-        if (!wasBehind || hasStalled || lag < leastLagMillis - MOST_LAG_MILLIS / 2) {
+        if (!wasBehind || hasStalled || isFirstWait || lag < leastLagMillis - MOST_LAG_MILLIS / 2) {
             leastLagMillis = lag;
             gainedMillis = nowMillis;
         }
@@ -55,7 +63,9 @@ final class CatchUp {
         }
         if (nowMillis >= unheardUntilMillis) unheard.clear();
         isOn = isBehind && (isOn || !wasBehind) && nowMillis - gainedMillis < MOST_FUTILE_MILLIS;
+        isFirstWait = notedMillis == 0;
         notedMillis = nowMillis;
+        lagMillis = lag;
     }
 
     boolean isOn() {
@@ -81,11 +91,13 @@ final class CatchUp {
 
     /** No request has come in that time, and none is left. That ends it, unless the agent has stood still meanwhile. */
     void noteSilence(long nowMillis) {
+        if (lagMillis > LEAST_BACKLOG_MILLIS && Math.abs(nowMillis - answeredMillis) < NEXT_TRY_MILLIS) return;
         if (nowMillis < Math.max(notedMillis, waitUntilMillis()) + MOST_LAG_MILLIS) isOn = false;
     }
 
     /** @param heard how many other requests a parcel has answered */
     void noteAnswers(int heard, Collection<Digest> turnedAway, long nowMillis) {
+        if (isOn && heard > 0) answeredMillis = nowMillis;
         owed = heard;
         owedUntilMillis = nowMillis + NEXT_REQUEST_MILLIS;
         if (unheard.addAll(turnedAway)) unheardUntilMillis = nowMillis + NEXT_TRY_MILLIS;

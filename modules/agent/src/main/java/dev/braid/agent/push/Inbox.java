@@ -66,8 +66,11 @@ public final class Inbox implements ParcelInput {
         var packed = new ArrayList<PackedRequests>();
         writer.finish(open.label(), parcel -> {
             packed.add(new PackedRequests(parcel, log, feed));
-            for (RequestLog.Part part : open.parts())
-                packed.getFirst().add(new Request(part.message(), feed).parse(), part.from(), part.to(), _ -> 0, 0);
+            for (RequestLog.Part part : open.parts()) {
+                Request request = new Request(part.message(), feed).parse();
+                if (part.request().equals(request.sortedKey())) request.sortByTime();
+                packed.getFirst().add(request, part.from(), part.to(), _ -> 0, 0);
+            }
         });
         packed.getFirst().finish();
     }
@@ -79,7 +82,10 @@ public final class Inbox implements ParcelInput {
         catchUp.note(writer.awaitedFrom(), System.currentTimeMillis());
         if (catchUp.isOn()) parseArrivals(Duration.ZERO);
         if (parsed.isEmpty()) catchUp.noteSilence(System.currentTimeMillis());
-        if (parsed.isEmpty() && catchUp.isOn()) return;
+        if (parsed.isEmpty() && catchUp.isOn()) {
+            parseArrivals(Duration.ofMillis(TICK_MILLIS));
+            return;
+        }
         writer.send(load);
         if (load.packed != null) load.packed.finish();
         List<Digest> turnedAway = load.whole.stream()
@@ -88,7 +94,7 @@ public final class Inbox implements ParcelInput {
                 .toList();
         catchUp.noteAnswers(load.whole.size() - turnedAway.size(), turnedAway, System.currentTimeMillis());
         for (Request request : load.whole)
-            request.answer(log.progressOf(request.digest).skipped());
+            request.answer(log.progressOf(request.key()).skipped());
     }
 
     /** Waits so long for the first, and for any senders that are catching up. */
@@ -102,6 +108,12 @@ public final class Inbox implements ParcelInput {
             parsed.add(request.parse());
             rows += request.samples().size();
         }
+    }
+
+    /** A backlog may come series by series, and the first would cover the time of the rest. A request keeps the order that it began in. */
+    private void chooseOrder(Request request) {
+        if (log.progressOf(request.digest).rows() > 0) return;
+        if (catchUp.isOn() || log.progressOf(request.sortedKey()).rows() > 0) request.sortByTime();
     }
 
     private long arrivalOf(Request request, int row) {
@@ -137,6 +149,7 @@ public final class Inbox implements ParcelInput {
         /** The receiver passes no request on while an equal one awaits its answer. */
         @Override
         public void fill(Parcel parcel) {
+            parsed.forEach(Inbox.this::chooseOrder);
             long firstEnd = parsed.stream()
                     .mapToLong(each -> arrivalOf(each, Integer.MAX_VALUE))
                     .min()
@@ -146,7 +159,7 @@ public final class Inbox implements ParcelInput {
             for (Request request : List.copyOf(parsed)) {
                 int next = requests.add(
                         request,
-                        log.progressOf(request.digest).rows(),
+                        log.progressOf(request.key()).rows(),
                         Integer.MAX_VALUE,
                         row -> arrivalOf(request, row),
                         until);

@@ -59,7 +59,7 @@ final class PackedRequests {
         }
         if (next > from)
             packed.add(new Packed(
-                    request, new RequestLog.Part(request.digest, request.message, from, next), skipped, places));
+                    request, new RequestLog.Part(request.key(), request.message, from, next), skipped, places));
         return next;
     }
 

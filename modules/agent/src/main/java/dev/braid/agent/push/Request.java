@@ -7,6 +7,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +44,7 @@ final class Request {
 
     private String problem = "";
     private boolean isReadable = true;
+    private boolean isSorted;
     private volatile boolean wasTurnedAway;
 
     Request(byte[] message, ParcelInput.Feed feed) {
@@ -54,6 +56,24 @@ final class Request {
     /** One for each row. */
     List<Sample> samples() {
         return samples;
+    }
+
+    /** The log counts a request's first rows, so it knows each of the two orders by a key of its own. */
+    Digest key() {
+        return isSorted ? sortedKey() : digest;
+    }
+
+    Digest sortedKey() {
+        return Digest.of(digest + " by time");
+    }
+
+    /** Every run finds the same order. Rows of one time keep theirs, and those with none come last. */
+    void sortByTime() {
+        if (isSorted) return;
+        samples = samples.stream()
+                .sorted(Comparator.comparingLong(each -> feed.timeOf(each.values(), Long.MAX_VALUE)))
+                .toList();
+        isSorted = true;
     }
 
     /** That of a row, or of the last if it has no more. */

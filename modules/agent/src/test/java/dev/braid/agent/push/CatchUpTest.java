@@ -42,6 +42,34 @@ class CatchUpTest {
     }
 
     @Test
+    void aBacklogMayPauseWhileItsSenderBacksOff() {
+        catchUp.noteAnswers(1, List.of(), 120_500);
+        for (long now = 121_000; now < 128_000; now += 250) {
+            catchUp.note(103_000, now);
+            catchUp.noteSilence(now);
+            assertThat(catchUp.isOn()).isEqualTo(now < 126_500);
+        }
+    }
+
+    @Test
+    void silenceEndsABacklogThatIsNearlyThrough() {
+        catchUp.noteAnswers(1, List.of(), 120_500);
+        catchUp.note(119_000, 121_000);
+        catchUp.noteSilence(121_000);
+        assertThat(catchUp.isOn()).isFalse();
+    }
+
+    @Test
+    void aNewRunStillAwaitsTheSenderThatItsFirstWaitTurnedAway() {
+        var restarted = new CatchUp();
+        restarted.note(100_000, 120_000);
+        restarted.noteAnswers(0, List.of(Digest.of("a")), 126_000);
+        restarted.note(100_250, 126_000);
+        restarted.note(100_250, 130_000);
+        assertThat(restarted.isOn()).isTrue();
+    }
+
+    @Test
     void aSecondStallIsNoSignThatTheBacklogHasEnded() {
         catchUp.note(105_000, 121_000);
         catchUp.note(106_000, 150_000);
