@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -59,6 +60,7 @@ final class Tenure implements ConsumerRebalanceListener {
 
     final KafkaConsumer<byte[], byte[]> consumer;
     final int recordsPerPoll;
+    final TopicCheck topicCheck;
 
     private final Admin admin;
     private final TopicOptions options;
@@ -79,6 +81,7 @@ final class Tenure implements ConsumerRebalanceListener {
         TopicDescription topic = describe(admin, options, new DescribeTopicsOptions());
         topicId = topic.topicId().toString();
         partitions = topic.partitions().size();
+        topicCheck = new TopicCheck(admin, options, topic);
         recordsPerPoll = Math.clamp(MOST_WAITING_RECORDS / partitions, 100, 10_000);
         var settings = new Properties();
         settings.putAll(Map.of(
@@ -209,28 +212,19 @@ final class Tenure implements ConsumerRebalanceListener {
         return records;
     }
 
-    /** The offset after each partition's last committed record. */
-    Map<TopicPartition, Long> ends() throws ExecutionException, InterruptedException {
+    /** Asks for the offset after each partition's last committed record. */
+    Future<Map<TopicPartition, Long>> ends() {
         Map<TopicPartition, OffsetSpec> all = IntStream.range(0, partitions)
                 .boxed()
                 .collect(Collectors.toMap(each -> new TopicPartition(options.topic, each), _ -> OffsetSpec.latest()));
-        var ends = new HashMap<TopicPartition, Long>();
-        admin.listOffsets(
+        return admin.listOffsets(
                         all, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs((int) SILENCE.toMillis()))
                 .all()
-                .get()
-                .forEach((partition, end) -> ends.put(partition, end.offset()));
-        return ends;
-    }
-
-    /** Kafka takes offsets by a topic's name, so they would skip the first records of a new one with that name. */
-    void checkTopic() throws ExecutionException, InterruptedException {
-        TopicDescription topic = describePromptly(admin, options);
-        if (!topic.topicId().toString().equals(topicId))
-            throw new MalformedException(
-                    options.topic + " was deleted and made again; start the agent again to read it from its beginning");
-        if (topic.partitions().size() > partitions)
-            throw new TimeoutException(options.topic + " has gained partitions");
+                .thenApply(found -> {
+                    var ends = new HashMap<TopicPartition, Long>();
+                    found.forEach((partition, end) -> ends.put(partition, end.offset()));
+                    return ends;
+                });
     }
 
     /** @param ends those of the parcel's records, in the partitions in which it has any */
@@ -250,9 +244,11 @@ final class Tenure implements ConsumerRebalanceListener {
                 offsets.put(
                         new TopicPartition(options.topic, place.getKey()),
                         next.offsetOf(place.getKey(), place.getValue(), note));
+        topicCheck.awaitUnlessRecent();
         consumer.commitSync(offsets, SILENCE);
         committed = next;
         new SpooledCheckpoint(options.topic, options.group, next).write(spool);
+        topicCheck.await();
     }
 
     private boolean changes(Checkpoint next, int partition) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -68,12 +69,15 @@ final class TopicRows {
         return order.readUntil();
     }
 
-    /** Reads up to the topic's end, or enough for a parcel. It throws if the brokers don't answer. */
+    /** Reads up to the topic's end, or enough for a parcel. It throws if the brokers don't answer. The next commit finishes the topic's check. */
     void fetch(ParcelWriter writer) throws IOException, ExecutionException, InterruptedException {
         if (order.peek() != null) return;
         if (isCaughtUp) fetchUntilDue(writer);
         long askedMillis = System.currentTimeMillis();
-        Map<TopicPartition, Long> unreached = tenure.ends();
+        Future<Map<TopicPartition, Long>> ends = tenure.ends();
+        // So that a fetch travels beside that question.
+        pollWanted(Duration.ZERO);
+        Map<TopicPartition, Long> unreached = ends.get();
         for (long began = System.nanoTime(); ; pollWanted(POLL)) {
             for (TopicPartition partition : List.copyOf(unreached.keySet()))
                 if (consumer.position(partition, Tenure.SILENCE) >= unreached.getOrDefault(partition, 0L)) {
@@ -84,10 +88,10 @@ final class TopicRows {
             if (isEnough || unreached.isEmpty() || System.nanoTime() - began > LONGEST_FETCH.toNanos()) break;
         }
         isCaughtUp = unreached.isEmpty();
-        tenure.checkTopic();
+        tenure.topicCheck.begin();
     }
 
-    private void fetchUntilDue(ParcelWriter writer) throws IOException, ExecutionException, InterruptedException {
+    private void fetchUntilDue(ParcelWriter writer) throws IOException {
         long began = System.nanoTime();
         Duration busy = writer.untilDue(BUSY_TICK_MILLIS), quiet = writer.untilDue(QUIET_TICK_MILLIS);
         for (int fetched = 0; fetched < ENOUGH_STEPS / 2; ) {
@@ -99,7 +103,7 @@ final class TopicRows {
     }
 
     /** A partition that is ahead of the others keeps its records in Kafka. */
-    private void pollWanted(Duration patience) throws IOException, ExecutionException, InterruptedException {
+    private void pollWanted(Duration patience) throws IOException {
         List<TopicPartition> ahead = partitions(places.keySet()).stream()
                 .filter(partition -> order.heldBack(partition.partition()) >= tenure.recordsPerPoll)
                 .toList();
@@ -109,8 +113,7 @@ final class TopicRows {
     }
 
     /** Returns the number of records. */
-    private int poll(Duration patience, Consumer<Step> steps)
-            throws IOException, ExecutionException, InterruptedException {
+    private int poll(Duration patience, Consumer<Step> steps) throws IOException {
         try {
             ConsumerRecords<byte[], byte[]> records = tenure.poll(patience);
             long now = System.currentTimeMillis();
@@ -120,7 +123,7 @@ final class TopicRows {
                     .forEach((partition, next) -> steps.accept(Step.past(partition.partition(), Place.of(next, 0))));
             return records.count();
         } catch (OffsetOutOfRangeException e) {
-            tenure.checkTopic();
+            tenure.topicCheck.run();
             for (TopicPartition partition : e.partitions())
                 steps.accept(Step.past(partition.partition(), passLoss(partition, e)));
             return 0;
@@ -132,7 +135,7 @@ final class TopicRows {
             throws IOException, ExecutionException, InterruptedException {
         var wanted = new ArrayList<Step>();
         var reached = new TreeMap<>(places);
-        Map<TopicPartition, Long> kept = tenure.ends();
+        Map<TopicPartition, Long> kept = tenure.ends().get();
         kept.keySet().retainAll(partitions(ends.keySet()));
         while (!kept.isEmpty()) {
             int records = poll(POLL, step -> {
@@ -140,7 +143,7 @@ final class TopicRows {
                 reached.put(step.partition(), step.to());
             });
             // A poll is empty alike for a slow broker and for a dead one.
-            if (records == 0) tenure.ends();
+            if (records == 0) tenure.ends().get();
             for (TopicPartition partition : List.copyOf(kept.keySet())) {
                 Place place = Objects.requireNonNull(reached.get(partition.partition()));
                 if (place.isBefore(Objects.requireNonNull(ends.get(partition.partition())))
@@ -149,7 +152,7 @@ final class TopicRows {
                 consumer.pause(List.of(partition));
             }
         }
-        tenure.checkTopic();
+        tenure.topicCheck.run();
         feed.checkColumns();
         return parcel -> wanted.forEach(step -> pack(step, parcel));
     }
