@@ -84,6 +84,31 @@ Each of these ran once, with all of 0.8's changes to the agent, among them the o
 After a pause of 15 s at 80,000 records a second in 16 partitions, an early build was live again within 15 s. With a pause of 60 s, a late build's first run kept only 40,000 a second live before any fault, while a test with its own broker shared its cores.
 The second, without that test, was live within 15 s of the pause's end.
 
+## Far brokers
+
+A window waits for one or two turns of the Kafka agent. The first design was tried only beside its broker, and its turn took [six round trips](bugs/kafka-far-brokers-make-windows-late.md). It now takes two: the ends beside the fetch, and then the topic's check beside the commit.
+
+| Round trip to the broker | Windows before | Now, in one to three runs on a busy machine |
+| --- | --- | --- |
+| 200 ms | 1.3 to 2.3 s | 0.4 to 0.8 s |
+| 300 ms | 2.0 to 3.4 s | 0.6 to 1.1 s, and 0.8 to 1.7 s beside other tests |
+| 500 ms | Not run | 1.8 to 2.9 s |
+
+Beside three probes, at 200 and 300 ms, no window lacked rows or marked the agent as missing.
+From about 450 ms on, the fetch alone is a silence after which the writer asks the site, and that is a third round trip. Release 0.7 took under 0.2 s, since its timer covered time that it had not read.
+
+A commit that overlaps the check can land on a topic that was made again, and the next run then asks for a reset. That race was one round trip long. So that it stays short, a commit overlaps only within three round trips of the last check, and 2 s at most.
+Beside the brokers, or after a stall, the check comes first as before. If an overlapped check finds new partitions, the parcel is finished as after a kill.
+
+These lost, on paper:
+
+| Option | Verdict |
+| --- | --- |
+| Check the topic beside the fetch | The fetch could be answered after the check, with a new topic's records, which would count twice. |
+| Ask for the next ends beside the commit | The turn is shorter, but what it covers is older by as much. |
+| Check beside the commit of the question to the site | At 300 ms the question is due only after the check. |
+| Don't ask the site after a silence | Rows would be stamped into windows that may have closed. |
+
 ## Costs
 
 - A Kafka agent commits four times a second while its topic is quiet, where it was two, and eight while it is busy, where it was ten. Each parcel also asks for the partitions' ends.

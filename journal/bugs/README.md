@@ -827,6 +827,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [kafka-agent-never-catches-up](kafka-agent-never-catches-up.md) ([script](../../checks/regressions/connectors/kafka-agent-never-catches-up.md))
 - [kafka-agent-takes-itself-for-a-rival](kafka-agent-takes-itself-for-a-rival.md) ([script](../../checks/regressions/connectors/kafka-agent-takes-itself-for-a-rival.md))
 - [kafka-brokers-power-loss-ends-the-agent](kafka-brokers-power-loss-ends-the-agent.md) ([script](../../checks/regressions/connectors/kafka-brokers-power-loss-ends-the-agent.md))
+- [kafka-far-brokers-make-windows-late](kafka-far-brokers-make-windows-late.md) ([script](../../checks/regressions/connectors/kafka-far-brokers-make-windows-late.md))
 - [kafka-first-run-skips-records](kafka-first-run-skips-records.md) ([script](../../checks/regressions/connectors/kafka-first-run-skips-records.md))
 - kafka-mirrored-group-is-ignored ([script](../../checks/regressions/connectors/kafka-mirrored-group-is-ignored.md))
 - [kafka-nan-time-stops-the-agent](kafka-nan-time-stops-the-agent.md) ([script](../../checks/regressions/connectors/kafka-nan-time-stops-the-agent.md))
