@@ -156,6 +156,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## A late row arrives in one window, and lowers no count
 
+- [late-batch-stops-a-table-over-sums](late-batch-stops-a-table-over-sums.md) ([script](../../checks/regressions/tables/late-batch-stops-a-table-over-sums.md))
 - [arrival-sought-in-the-old-trio](arrival-sought-in-the-old-trio.md)
 - [damaged-mention-hides-a-late-batch](damaged-mention-hides-a-late-batch.md)
 - [full-join-keeps-late-row-from-latest](full-join-keeps-late-row-from-latest.md) ([script](../../checks/regressions/tables/full-join-keeps-late-row-from-latest.md))
@@ -558,6 +559,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## The PostgreSQL port does what PostgreSQL does, or refuses
 
+- [delete-with-a-column-as-pattern-differs](delete-with-a-column-as-pattern-differs.md) ([script](../../checks/regressions/tables/delete-with-a-column-as-pattern-differs.md))
 - [asyncpg-sends-no-array-of-numbers](asyncpg-sends-no-array-of-numbers.md) ([script](../../checks/regressions/tables/asyncpg-sends-no-array-of-numbers.md))
 - [delete-and-select-find-different-rows](delete-and-select-find-different-rows.md)
 - [failed-statements-keep-their-delete](failed-statements-keep-their-delete.md) ([script](../../checks/regressions/tables/failed-statements-keep-their-delete.md))
@@ -576,6 +578,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## An answer or an export equals the receipts, or is refused
 
+- [report-with-a-derived-end-is-short](report-with-a-derived-end-is-short.md) ([script](../../checks/regressions/history/report-with-a-derived-end-is-short.md))
+- [dashboards-are-refused-in-an-outage](dashboards-are-refused-in-an-outage.md) ([script](../../checks/regressions/history/dashboards-are-refused-in-an-outage.md))
 - [export-without-a-lost-site-forgets-that-it-was-left-out](export-without-a-lost-site-forgets-that-it-was-left-out.md) ([script](../../checks/regressions/outputs/export-without-a-lost-site-forgets-that-it-was-left-out.md))
 - [wrapped-report-is-short-in-an-outage](wrapped-report-is-short-in-an-outage.md) ([script](../../checks/regressions/history/wrapped-report-is-short-in-an-outage.md))
 - [table-column-window-time-is-renamed](table-column-window-time-is-renamed.md) ([script](../../checks/regressions/history/table-column-window-time-is-renamed.md))

@@ -20,4 +20,4 @@ It costs some sound questions their answer in an outage: one that fills gaps fro
 
 My first version remembered each column's origins and took a recursive clause for a time, which refused any question with `WITH RECURSIVE`.
 
-**Test.** `StaleAnswersTest` has 21 forms that must be refused, and 13 that must still be answered.
+**Test.** `StaleAnswersTest` has forms that must be refused, and forms that must still be answered. A tester then found more of [both](report-with-a-derived-end-is-short.md) [kinds](dashboards-are-refused-in-an-outage.md).

@@ -51,6 +51,10 @@ class StaleAnswersTest {
                 "SELECT sum(n) FROM pings WHERE window_time IN (SELECT g FROM generate_series(BEFORE, END, interval '1 s') g)",
                 "SELECT sum(n) FROM pings WHERE (window_time < END AND n = 1) OR (window_time < BEFORE AND n = 2)",
                 "SELECT sum(n) FILTER (WHERE window_time < END) FROM pings",
+                "SELECT sum(n) FROM pings WHERE window_time < (SELECT min(window_time) + interval '50 s' FROM pings)",
+                "SELECT count(*) FILTER (WHERE to_char(window_time, 'HH24:MI:SS') LIKE '22:00:4%') FROM pings",
+                "SELECT count(*) FROM pings WHERE window_time::text LIKE '% 22:00:4%' OR n < 0",
+                "SELECT sum(n) FROM pings, unnest(ARRAY[window_time]) t WHERE t < END",
                 "SELECT sum(CASE WHEN window_time >= END THEN 0 ELSE n END) FROM pings",
                 "SELECT sum(n) FROM pings GROUP BY date_trunc('minute', window_time) HAVING max(window_time) < END",
                 "SELECT sum(n) FROM (SELECT date_trunc('minute', window_time) AS minute, sum(n) AS n FROM pings GROUP BY 1) t WHERE minute < END",
@@ -68,6 +72,9 @@ class StaleAnswersTest {
     @ValueSource(
             strings = {
                 "SELECT sum(n) FROM pings",
+                "SELECT floor(extract(epoch FROM window_time) / 60) * 60, sum(a.n) FROM pings a JOIN pings b USING (window_time) GROUP BY 1",
+                "SELECT sum(n) / nullif(extract(epoch FROM max(window_time) - min(window_time)), 0) FROM pings",
+                "SELECT arg_max(n, window_time) > 3, now() - max(window_time) > interval '10 s' FROM pings",
                 "SELECT sum(n) FROM pings WHERE window_time BETWEEN BEFORE AND now() AND n > 0",
                 "SELECT sum(n) FROM pings WHERE window_time > END",
                 "SELECT sum(n) FROM (SELECT * FROM pings) t WHERE window_time BETWEEN BEFORE AND now()",

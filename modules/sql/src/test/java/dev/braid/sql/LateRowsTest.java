@@ -251,6 +251,15 @@ class LateRowsTest {
                 .isEqualTo("[[1, before], [2, null], [3, " + ofSameTime + "], [4, nearer], [5, late], [6, null]]");
     }
 
+    @Test
+    void lateSumsMayAllBeOfNewKeysThatAreTexts() {
+        start("SELECT MAX(ts) AS ts, tag AS n, CAST(COUNT(*) AS VARCHAR) AS tag FROM r GROUP BY r.tag", "");
+        next(onTime(0, 1, "a"));
+        next();
+        next(late("ams", 0.5, 1, "b"), late("ams", 0.6, 1, "c"));
+        assertThat(next()).isEqualTo("[[a, 1], [b, 1], [c, 1]]");
+    }
+
     private void start(String view, String filter) {
         start(view, "tag", filter);
     }

@@ -41,23 +41,30 @@ record GapCheck(Database database, List<Job.Relation> relations) {
     private boolean mayEndSooner(Syntax syntax, Reading reading, Job.Relation relation) {
         Set<String> aliases = Reading.allIn(syntax).stream()
                 .filter(each -> relations.stream()
-                        .anyMatch(read ->
-                                read.kind() == Job.Kind.RESULTS && read.name().equalsIgnoreCase(each.name())))
+                        .anyMatch(read -> read.kind() == Job.Kind.RESULTS
+                                && read.awaited().from() <= relation.awaited().from()
+                                && read.name().equalsIgnoreCase(each.name())))
                 .map(Reading::alias)
                 .collect(Collectors.toSet());
         var tests = new TimeTests(syntax, aliases);
         if (tests.hasUnknownBound) return true;
         try {
-            for (JsonNode condition : tests.conditions) {
-                var bounded = new Reading(reading.table(), null, List.of(condition));
-                if (!isUpToThePresent(bounded, relation.dueBefore())
-                        && (tests.linksTimes || reaches(database, bounded, relation.awaited()))) return true;
-            }
+            for (JsonNode filter : tests.filters)
+                if (endsEarly(reading, filter, relation, tests.linksTimes)) return true;
+            for (JsonNode outcome : tests.outcomes) if (endsEarly(reading, outcome, relation, false)) return true;
             return false;
         } catch (SQLException _) {
             // It tests an aggregate of the times.
             return true;
         }
+    }
+
+    /** @param atAnyTime false if an end before the overdue windows does no harm */
+    private boolean endsEarly(Reading reading, JsonNode condition, Job.Relation relation, boolean atAnyTime)
+            throws SQLException {
+        var bounded = new Reading(reading.table(), null, List.of(condition));
+        return !isUpToThePresent(bounded, relation.dueBefore())
+                && (atAnyTime || reaches(database, bounded, relation.awaited()));
     }
 
     /** A dashboard's present may have been in the second before. A report on the hour that has just ended takes all of that second. */

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,20 @@ final class TimeTests {
 
     private enum Origin {
         TIME,
+        /** A sum or difference, which can move a time that exists into those that are overdue. */
+        SHIFT,
         OTHER
     }
 
-    private static final Set<Origin> TIME_ALONE = Set.of(Origin.TIME);
+    private static final Pattern PATTERN_TEST = Pattern.compile(".*(~~|like).*|starts_with");
+    private static final Set<String> EXTREMES =
+            Set.of("min", "max", "arg_min", "arg_max", "arg_min_null", "arg_max_null");
 
-    /** Over a bare {@code window_time}. Both outcomes of a test are here, unless rows must pass it. */
-    final List<JsonNode> conditions = new ArrayList<>();
+    /** Over a bare {@code window_time}. Rows must pass these. */
+    final List<JsonNode> filters = new ArrayList<>();
+
+    /** Both outcomes of each other test, in the same form. */
+    final List<JsonNode> outcomes = new ArrayList<>();
 
     /** Whether results' times are compared with each other, so that a bound on some can hold for others. */
     boolean linksTimes;
@@ -47,11 +55,11 @@ final class TimeTests {
     private final Map<String, JsonNode> sources = new HashMap<>();
     private int steps;
 
-    /** @param results the aliases under which the question reads results */
+    /** @param results the aliases under which the question reads results that have none of the overdue windows */
     TimeTests(Syntax syntax, Set<String> results) {
         this.results = results;
         noteSources(syntax.tree);
-        visit(syntax.tree);
+        visit(syntax.tree, false);
     }
 
     private void noteSources(JsonNode node) {
@@ -62,28 +70,52 @@ final class TimeTests {
         node.forEach(this::noteSources);
     }
 
-    private void visit(JsonNode node) {
+    private void visit(JsonNode node, boolean isInFilter) {
         if (node.has("setop_type") && !node.path("setop_type").asText().equals("UNION"))
-            hasUnknownBound |= originsOf(itemsOf(node)).contains(Origin.TIME);
+            hasUnknownBound |= isOfTime(itemsOf(node));
+        if (node.path("type").asText().equals("TABLE_FUNCTION")) hasUnknownBound |= isOfTime(Stream.of(node));
         if (isLink(node)) linksTimes = true;
-        else if (originsOf(operandsOf(node)).contains(Origin.TIME)) {
-            if (overBareTime(node) instanceof JsonNode test) conditions.addAll(List.of(test, negated(test)));
+        else if (isOfTime(operandsOf(node)) && (isInFilter || !onlyDescribesAGroup(node))) {
+            if (overBareTime(node) instanceof JsonNode test) outcomes.addAll(List.of(test, negated(test)));
             else hasUnknownBound = true;
         }
-        if (node.isArray()) node.forEach(this::visit);
+        if (node.isArray()) node.forEach(item -> visit(item, isInFilter));
         for (var field : node.properties())
-            if (!FILTERS.contains(field.getKey())) visit(field.getValue());
+            if (!FILTERS.contains(field.getKey())) visit(field.getValue(), isInFilter);
             else
                 for (JsonNode conjunct : Reading.conjuncts(field.getValue()))
                     if (overBareTime(conjunct) instanceof JsonNode test && test.findValue("column_names") != null)
-                        conditions.add(test);
-                    else visit(conjunct);
+                        filters.add(test);
+                    else visit(conjunct, true);
     }
 
+    /** Such as the age of its newest time. That chooses no rows. */
+    private static boolean onlyDescribesAGroup(JsonNode test) {
+        return test.findValue("subquery_type") == null
+                && test.findValue("partitions") == null
+                && test.findValuesAsText("function_name").stream().anyMatch(EXTREMES::contains);
+    }
+
+    private boolean isOfTime(Stream<JsonNode> expressions) {
+        return originsOf(expressions).contains(Origin.TIME);
+    }
+
+    /** Whether it compares only times that exist. A shifted one may be where a span begins, and not where it ends. */
     private boolean isLink(JsonNode node) {
+        String type = node.path("type").asText();
+        int start = type.startsWith("COMPARE_GREATERTHAN") ? 1 : type.startsWith("COMPARE_LESSTHAN") ? 0 : -1;
         List<JsonNode> operands = operandsOf(node).toList();
-        return !operands.isEmpty()
-                && operands.stream().allMatch(each -> originsOf(Stream.of(each)).equals(TIME_ALONE));
+        for (int place = 0; place < operands.size(); place++) {
+            Set<Origin> origins = originsOf(Stream.of(operands.get(place)));
+            if (place == start) origins.remove(Origin.SHIFT);
+            if (!origins.equals(Set.of(Origin.TIME))) return false;
+        }
+        return !operands.isEmpty();
+    }
+
+    private static boolean isComparison(JsonNode node) {
+        return node.path("type").asText().startsWith("COMPARE_")
+                || PATTERN_TEST.matcher(Syntax.functionOf(node)).matches();
     }
 
     /** None unless it is a comparison. */
@@ -92,7 +124,8 @@ final class TimeTests {
             return node.path("child").isObject()
                     ? Stream.concat(Stream.of(node.path("child")), itemsOf(node))
                     : Stream.empty();
-        if (!node.path("type").asText().startsWith("COMPARE_")) return Stream.empty();
+        if (!isComparison(node)) return Stream.empty();
+        if (node.has("arguments")) return node.path("arguments").valueStream();
         return Stream.concat(
                 Stream.of("left", "right", "input", "lower", "upper")
                         .filter(node::has)
@@ -143,10 +176,13 @@ final class TimeTests {
             } else if (node.path("subquery_type").asText().equals("SCALAR"))
                 itemsOf(node).forEach(due::add);
             else if (node.has("subquery_type")
-                    || node.path("type").asText().startsWith("COMPARE_")
+                    || isComparison(node)
                     || Set.of("count", "make_timestamptz").contains(Syntax.functionOf(node))) origins.add(Origin.OTHER);
             else if (node.isArray()) node.forEach(due::add);
-            else for (var field : node.properties()) if (!ASIDES.contains(field.getKey())) due.add(field.getValue());
+            else {
+                if (Set.of("+", "-").contains(Syntax.functionOf(node))) origins.add(Origin.SHIFT);
+                for (var field : node.properties()) if (!ASIDES.contains(field.getKey())) due.add(field.getValue());
+            }
         return origins;
     }
 
@@ -160,11 +196,13 @@ final class TimeTests {
                 return bare;
             }
             List<JsonNode> definitions = definitionsOf(names);
-            return definitions.size() == 1 && originsOf(Stream.of(node)).contains(Origin.TIME) && steps++ < MOST_STEPS
+            return definitions.size() == 1 && isOfTime(Stream.of(node)) && steps++ < MOST_STEPS
                     ? overBareTime(definitions.getFirst())
                     : null;
         }
-        if (!Reading.isRowWise(node) || Syntax.functionOf(node).equals("count") || isLink(node)) return null;
+        if (!Reading.isRowWise(node)
+                || Syntax.functionOf(node).equals("count")
+                || operandsOf(node).filter(each -> isOfTime(Stream.of(each))).count() > 1) return null;
         JsonNode copy = node.isArray() ? Syntax.JSON.createArrayNode() : Syntax.JSON.createObjectNode();
         for (JsonNode item : node.isArray() ? node : List.<JsonNode>of()) {
             if (!(overBareTime(item) instanceof JsonNode bare)) return null;

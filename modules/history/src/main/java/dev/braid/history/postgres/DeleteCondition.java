@@ -36,7 +36,6 @@ final class DeleteCondition {
             "from",
             "in",
             "between",
-            "like",
             "escape",
             "contains");
     private static final Pattern NUMBER = Pattern.compile("\\d+(e\\d*)?");
@@ -63,6 +62,8 @@ final class DeleteCondition {
 
     private boolean isShared(int at) {
         String word = word(at);
+        if (word.matches("\\d+e\\d*")) return standsAloneBesideAColumn(at);
+        if (word.equals("like")) return isFixedPattern(at + 1);
         if (SHARED.contains(word) || isValue(at)) return true;
         // A sum of constants, or a sign. With a column it could overflow in some rows.
         if (word.equals("-") || word.equals("+")) {
@@ -80,6 +81,26 @@ final class DeleteCondition {
                     && !word(at + 2).equals(".");
         int name = word(at + 1).equals(".") ? at + 2 : at;
         return columnAt.apply(name) != null && !word(name + 1).equals("(");
+    }
+
+    /** A column's backslashes would escape in only one of the dialects. */
+    private boolean isFixedPattern(int from) {
+        int at = from;
+        while (word(at).equals("(")) at++;
+        return word(at).isEmpty();
+    }
+
+    /** A script takes a number with an exponent for a double, and PostgreSQL for an exact one. They agree on it only against a double. */
+    private boolean standsAloneBesideAColumn(int number) {
+        int at = number - 1, next = number + (word(number).endsWith("e") ? 3 : 1);
+        if (word(at).equals(".")) at -= isValue(at - 1) ? 2 : 1;
+        if (word(at).equals("-")) at--;
+        int sign = at;
+        while (Set.of("=", "<", ">", "!").contains(word(at))) at--;
+        return at < sign
+                && !word(next).matches("[-+]")
+                && columnAt.apply(at) instanceof Field column
+                && column.type().kind() == Type.Kind.DOUBLE;
     }
 
     private boolean isValue(int at) {

@@ -23,6 +23,9 @@ class DeleteConditionTest {
                 "n / 0 IS NULL",
                 "n % 0 IS NULL",
                 "d % 2 = 0",
+                "n <= 1.799607153e18",
+                "d = 1e-1 + 2e-1",
+                "note NOT LIKE (t.note)",
                 "n + 1 IS NULL",
                 "(n) + 1 IS NULL",
                 "1 - (t.n) IS NULL",
@@ -36,7 +39,7 @@ class DeleteConditionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "t.n = $1::bigint AND (\"note\" <> 'a / b' OR NOT round >= -1.5e-3)",
+                "t.n = $1::bigint AND (\"note\" <> 'a / b' OR NOT round >= -1.5 OR d < -1.5e-3)",
                 "n NOT IN (1, 2) AND d BETWEEN 0-($1) AND 7 AND note NOT LIKE 'a%'",
                 "(n, note) IN ((1, 'a'), (2, E'b')) OR n IS DISTINCT FROM NULL::bigint",
                 "n = ANY('{1,2}') AND n <> ALL('{}'::bigint[]) AND n % 1000 != 7",
