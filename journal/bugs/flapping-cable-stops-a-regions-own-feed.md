@@ -10,4 +10,6 @@ A region of two sites was cut off for over 30 s. Its cable worked for a second, 
 
 **Fix.** A quarantine is lifted whole once all its nodes are back. It is lifted in part only after one of them has gone on reporting for 3 s, by when the others would have been heard.
 
+My first form passed the new test and still failed the script. A node counts as up for several seconds after a cut, so two flaps 6 s apart passed for one stay. A stay now ends once a report is overdue.
+
 **Test.** `ShiftingCutsTest.aRegionsFeedLastsThroughACableThatFlaps` cuts the cable again just after the first lift.

@@ -17,9 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Imposes and lifts each {@link Quarantine}. A mistake about who is silent costs only time, since the proof reads what the catalog says. */
 public final class Quarantines {
+    private static final Logger LOG = LoggerFactory.getLogger(Quarantines.class);
+
     /** A restart or a short cut is over by then, and needs no word from the placer to go on. */
     private static final long SILENT_NANOS = Seconds.nanos(30);
 
@@ -69,14 +73,16 @@ public final class Quarantines {
     /** On those of the nodes that are in none yet. */
     static void impose(Draft draft, Predicate<NodeId> wanted) {
         List<NodeId> nodes = free(draft).stream().filter(wanted).toList();
-        if (!nodes.isEmpty()) draft.quarantines.add(new Quarantine(draft.version, Query.OPEN, nodes));
+        if (nodes.isEmpty()) return;
+        LOG.info("From version {}, {} are in quarantine", draft.version, nodes);
+        draft.quarantines.add(new Quarantine(draft.version, Query.OPEN, nodes));
     }
 
     private void liftReturned(ClusterState state, Draft draft, Predicate<NodeId> knowsOfAll) {
         Set<NodeId> all = quarantined(draft);
-        returns.keySet().removeIf(node -> !all.contains(node) || view.report(node) == null);
+        returns.keySet().removeIf(node -> !all.contains(node) || !isInTouch(node));
         for (NodeId node : all)
-            if (view.report(node) != null)
+            if (isInTouch(node))
                 returns.putIfAbsent(node, new Return(state.catalog().version(), view.millis()));
         Predicate<NodeId> isInformed = node -> returns.get(node) instanceof Return back
                 && view.report(node) instanceof NodeReport report
@@ -94,6 +100,11 @@ public final class Quarantines {
                     mayLift ? nodes.stream().filter(isInformed.negate()).toList() : nodes);
         });
         draft.quarantines.removeIf(each -> each.nodes().isEmpty());
+    }
+
+    /** Two flaps must not pass for one stay. */
+    private boolean isInTouch(NodeId node) {
+        return view.report(node) != null && !view.isOverdue(node);
     }
 
     private boolean hasStayed(NodeId node) {
