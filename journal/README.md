@@ -34,6 +34,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
 | [overlapping-batches](overlapping-batches.md) | Letting only one of two overlapping batches count |
 | [batch-identity](batch-identity.md) | Knowing a request again, whichever columns a node knew |
+| [cost-of-the-contract](cost-of-the-contract.md) | What a dead probe that declares no span costs at full size |
 | [arrivals](arrivals.md) | Giving late rows one agreed window of arrival, and queries that wait for them |
 | [one-offs](one-offs.md) | Requests that cover no time |
 | [closing-by-contract](closing-by-contract.md), [closing-by-lease](closing-by-lease.md), [one-short-rule](one-short-rule.md), [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
@@ -187,7 +188,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
 | [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |
 | [read-checks](read-checks.md) | Giving the SQL engine only the very bytes that were verified |
-| [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
+| [changed-tests-0.8](changed-tests-0.8/second-reading.md), [changed-tests-0.7](changed-tests-0.7.md), [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
 | [backed-closes](backed-closes.md) | When a restarted member judges a closed window again |
 | [high-water-marks](high-water-marks.md) | Any witness can show that a trio went on from snapshots, with one number and the stub of a receipt |
