@@ -25,7 +25,7 @@ A declared span binds only after the run's first 2 s, as the guess did, since an
 **How a carrier is known.** By its name, `late-rows-` and a UUID. A flag in the batch would have been tidier, but would have left 0.7's agents, and the spools that they wrote, with the bug.
 
 **Sources that send seldom.** We tried to keep the rule of two long batches, leaving out time for which a node had held the request. But a reply that is lost on its way makes the same batches, and no node sees that. So they spend the budget like any source that is behind.
-One that pauses for longer than its lease would never have been charged, since such silences were free, and would have cost 10 s at every pause. It is now charged the lease that it held.
+One that pauses for longer than its lease would never have been charged, since such silences were free, and would have cost 10 s at every pause. It is now charged the lease that it held, [however it divides that time into batches](bugs/sender-of-bursts-holds-windows-for-ever.md).
 
 **Held requests.** A holder's veto in the poll would race the other peer's answer, or make every death wait for a frozen member. So the holder tells its peers every 50 ms, only while a window waits for that source, and each word starts the lease again. They keep no state for it, so a holder's death needs no handling.
 The word names the batch. A peer that knows of a receipt ignores it, or one slow disk would add seconds to every death of a probe that had hedged.

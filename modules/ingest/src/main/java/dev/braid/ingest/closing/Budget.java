@@ -82,7 +82,9 @@ final class Budget {
         if (!wasSpent) farBehindMillis = Math.min(farBehindMillis, mostFarBehindMillis);
 
         long waitedMillis = nowMillis - source.lease.startMillis(Windows.of(from), from);
-        if (waitedMillis <= grace) {
+        // A lease may start before the batch is due, but the source is not behind until a grace after that.
+        long overdueMillis = Math.min(waitedMillis, nowMillis - source.lease.dueMillis(Windows.of(from), from));
+        if (overdueMillis <= grace) {
             spend(
                     -elapsedMillis * BEHIND_MILLIS / REFILL_MILLIS,
                     Math.floorDiv(-elapsedMillis * mostFarBehindMillis, REFILL_MILLIS));
@@ -90,13 +92,20 @@ final class Budget {
             return;
         }
         waitedMillis -= availability.lagMillis();
+        overdueMillis -= availability.lagMillis();
         if (lagMillis > worstLagMillis) markLag();
-        // One that was given up on between two batches has held a window for its lease.
-        boolean hasPaused = !source.awaited && source.wasGivenUpOn && spanMillis > leaseMillis;
+        // One that was given up on between two batches has held a window for its lease, however it divides that time.
+        // A run that follows a crash leaves a gap, and owes nothing for it.
+        boolean resumes =
+                Windows.of(from) == source.lapsedInWindow && until - from <= spanMillis && elapsedMillis > leaseMillis;
+        boolean hasPaused = !source.awaited && source.wasGivenUpOn && (spanMillis > leaseMillis || resumes);
         // It would not be awaited after any other silence of its own that outlasted its lease.
         boolean wasExcused = !hasPaused && elapsedMillis > leaseMillis + source.lease.spanMillis();
         long mostMillis = hasPaused ? Math.min(elapsedMillis, leaseMillis) : elapsedMillis;
-        long ownMillis = !wasExcused && isOwnDoing(elapsedMillis) ? Math.clamp(waitedMillis - grace, 0, mostMillis) : 0;
+        // The lag of a backlog's first batch shrinks the budget, until the source is back at the present.
+        boolean pays = source.awaited || !isSpent() || (hasPaused && !wasSpent);
+        long ownMillis =
+                pays && !wasExcused && isOwnDoing(elapsedMillis) ? Math.clamp(overdueMillis - grace, 0, mostMillis) : 0;
         if (lagMillis < worstLagMillis) spentSinceWorstMillis += ownMillis;
         long repaidMillis = Math.clamp(GAIN_FACTOR * (bestLagMillis - lagMillis), 0, spentSinceWorstMillis);
         spentSinceWorstMillis -= repaidMillis;
@@ -130,8 +139,7 @@ final class Budget {
         long grace = source.stream.graceMillis();
         boolean mayBeFailingOver = leastLagMillis <= Windows.DEADLINE_MILLIS
                 && availability.nowAt() - availability.peerFailedAt < source.stream.failoverGraceMillis();
-        return (source.awaited || !isSpent())
-                && !mayBeFailingOver
+        return !mayBeFailingOver
                 && !availability.wasTroubledWithin(elapsedMillis)
                 && availability.queueMillis() <= grace / 2;
     }

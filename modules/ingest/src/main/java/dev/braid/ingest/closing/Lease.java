@@ -116,7 +116,7 @@ final class Lease {
         return Math.max(Windows.endMillis(window), dueMillis(window, progress) - source.stream.graceMillis() / 2);
     }
 
-    private long dueMillis(long window, long progress) {
+    long dueMillis(long window, long progress) {
         return Math.min(progress, Windows.endMillis(window)) + spanMillis();
     }
 
