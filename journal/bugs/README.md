@@ -708,6 +708,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [restore-refuses-stream-with-same-columns](restore-refuses-stream-with-same-columns.md) ([script](../../checks/regressions/copies/restore-refuses-stream-with-same-columns.md))
 - [restore-reorders-old-query](restore-reorders-old-query.md) ([script](../../checks/regressions/catalog/restore-reorders-old-query.md))
 - [restore-rolls-back-definition](restore-rolls-back-definition.md)
+- [restore-leaves-out-a-table-over-results](restore-leaves-out-a-table-over-results.md) ([script](../../checks/regressions/readers/restore-leaves-out-a-table-over-results.md))
 - [restore-shortens-raw-retention](restore-shortens-raw-retention.md) ([script](../../checks/regressions/copies/restore-shortens-raw-retention.md))
 - [restore-skips-table-in-silence](restore-skips-table-in-silence.md) ([script](../../checks/regressions/copies/restore-skips-table-in-silence.md))
 - [second-restore-changes-old-limit](second-restore-changes-old-limit.md)

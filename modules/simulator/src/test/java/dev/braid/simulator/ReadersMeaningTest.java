@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.RestoreSteps;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.upgrade.OwnerMark;
 import dev.braid.wire.Formats;
@@ -105,6 +106,30 @@ class ReadersMeaningTest extends ScriptScenario {
         String table = "LATEST(TABLE q, DESCRIPTOR(window_time), DESCRIPTOR(target))";
         assertThat(send("POST queries", "CREATE OR REPLACE QUERY known AS " + select.formatted(table)))
                 .isEqualTo(409);
+    }
+
+    @Test
+    void aRestoreBringsBackAReaderWhoseInputWaitsForATablesRows() {
+        startScript(SUMS.formatted("q", "", "COUNT(*) AS n"), PLANNER);
+        run("CREATE TABLE w (k INET, f BIGINT, PRIMARY KEY (k));");
+        run(
+                "CREATE QUERY p AS SELECT target, COUNT(f) AS n FROM measurements LEFT JOIN w ON k = target GROUP BY target;"
+                        + KNOWN.replace("TABLE q", "TABLE p"));
+        fill(3);
+        var backup = (ObjectNode) ok("GET catalog", "");
+        for (String name : List.of("known", "p")) ok("DELETE queries/" + name, "");
+        expire();
+        assertThat(world.runUntil(() -> cluster.catalog().queries().size() == 1, Duration.ofSeconds(200)))
+                .isTrue();
+        run("CREATE QUERY clock AS SELECT COUNT(*) AS n FROM measurements;");
+        long filledFrom = newest("clock").firstWindow() + 8;
+        backup.put(RestoreSteps.FILLED_FROM, filledFrom);
+
+        assertThat(ok("POST catalog/restore", backup.toString()).path("problems"))
+                .isEmpty();
+        world.runFor(Duration.ofSeconds(15));
+        fill(3);
+        assertThat(countOf("known")).isPositive();
     }
 
     @Test

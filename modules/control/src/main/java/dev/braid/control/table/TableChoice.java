@@ -275,12 +275,12 @@ public final class TableChoice {
     public long computedFrom(QueryPlan plan, long firstWindow) {
         boolean beginsOne = StageTable.all(plan).stream()
                 .anyMatch(latest -> !latest.isOfPanes() && !hasShares(latest, plan) && isNew(latest));
-        return beginsOne ? newTablesFrom(firstWindow) : firstWindow;
+        return beginsOne ? newTablesFrom(plan, firstWindow) : firstWindow;
     }
 
-    /** Rows that are sent once a script is answered must reach its new tables, though its query may begin later. */
-    private long newTablesFrom(long firstWindow) {
-        return Math.min(firstWindow, Windows.of(view.millis()));
+    /** Rows that are sent once a script is answered must reach its new tables, though its query may begin later. Results that are yet to begin have none. */
+    private long newTablesFrom(QueryPlan plan, long firstWindow) {
+        return Math.min(firstWindow, Math.max(Windows.of(view.millis()), KeptResults.from(view, state, draft, plan)));
     }
 
     private List<TableUse> tablesFor(Wish wish, long inputFromWindow) {
@@ -293,7 +293,7 @@ public final class TableChoice {
         QueryPlan plan = wish.plan();
         return keyedTable(latest, plan)
                 .or(() -> kept.readBy(latest, wish.firstWindow()))
-                .orElseGet(() -> emptyTable(latest, plan, newTablesFrom(wish.firstWindow()), inputFromWindow));
+                .orElseGet(() -> emptyTable(latest, plan, newTablesFrom(plan, wish.firstWindow()), inputFromWindow));
     }
 
     private Optional<Table> keyedTable(StageTable latest, QueryPlan plan) {
