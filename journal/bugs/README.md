@@ -118,10 +118,12 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [release-drops-sending-probes](release-drops-sending-probes.md) ([script](../../checks/regressions/late-rows/release-drops-sending-probes.md))
 - [release-ignores-silent-probes](release-ignores-silent-probes.md) ([script](../../checks/regressions/late-rows/release-ignores-silent-probes.md))
 - [restart-during-outage-makes-backlog-late](restart-during-outage-makes-backlog-late.md)
+- [sender-of-bursts-holds-windows-for-ever](sender-of-bursts-holds-windows-for-ever.md) ([script](../../checks/regressions/late-rows/sender-of-bursts-holds-windows-for-ever.md))
 - [six-late-batches-of-seed-106](six-late-batches-of-seed-106.md)
 - slow-clock-is-late-before-its-heads-up ([script](../../checks/regressions/late-rows/slow-clock-is-late-before-its-heads-up.md))
 - [slow-disk-makes-probes-late](slow-disk-makes-probes-late.md) ([script](../../checks/regressions/late-rows/slow-disk-makes-probes-late.md))
 - [source-dropped-without-a-word](source-dropped-without-a-word.md)
+- [steady-probe-spends-its-budget](steady-probe-spends-its-budget.md) ([script](../../checks/regressions/late-rows/steady-probe-spends-its-budget.md))
 - [turn-taker-forgotten-beside-dead-node](turn-taker-forgotten-beside-dead-node.md) ([script](../../checks/regressions/late-rows/turn-taker-forgotten-beside-dead-node.md))
 - [turn-taking-probes-late-at-two-trios](turn-taking-probes-late-at-two-trios.md) ([script](../../checks/regressions/late-rows/turn-taking-probes-late-at-two-trios.md))
 - [unhedged-batch-declares-a-short-failover](unhedged-batch-declares-a-short-failover.md)
