@@ -291,7 +291,6 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     }
 
     private void store(Chunk chunk, Contest contest) {
-        if (chunk.size() == 0) return;
         keys.insert(chunk.pick(keyColumns), ids);
         int count = keepNewerThanHeld(chunk, chooseNewestOfEachKey(chunk), contest);
         if (count == 0) return;

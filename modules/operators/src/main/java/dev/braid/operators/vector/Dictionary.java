@@ -69,6 +69,7 @@ public final class Dictionary {
      */
     @SuppressWarnings("ReferenceEquality") // Runs of one object are common, and need no look-up.
     public long[] number(Vector column, int count, boolean adding, long[] scratch) {
+        if (count == 0) return scratch;
         String[] values = column.texts();
         String previous = values[0];
         long id = number(previous, adding);
