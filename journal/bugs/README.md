@@ -474,6 +474,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## Queries with the same LATEST read one table
 
+- [copied-reader-gets-an-empty-table](copied-reader-gets-an-empty-table.md)
 - [feed-table-after-replace](feed-table-after-replace.md)
 - [held-windows-read-a-table-made-later](held-windows-read-a-table-made-later.md) ([script](../../checks/regressions/tables/held-windows-read-a-table-made-later.md))
 - [lateness-keeps-same-latest-apart](lateness-keeps-same-latest-apart.md) ([script](../../checks/regressions/tables/lateness-keeps-same-latest-apart.md))

@@ -94,6 +94,33 @@ class ReadersMeaningTest extends ScriptScenario {
         assertThat(newest("starred").plan().output().describe()).contains("most");
     }
 
+    @Test
+    void aCopyUnderAnotherNameSharesTheTable() {
+        startAndChangeTheInputs();
+        String copy = KNOWN.replace("known", "copy");
+        run(copy);
+        assertThat(countOf("copy")).isEqualTo(keys);
+        ok("DELETE queries/known", "");
+        run(copy);
+        assertThat(countOf("copy")).isEqualTo(keys);
+    }
+
+    @Test
+    void soDoesAReplacementThatAddsIt() {
+        startAndChangeTheInputs();
+        run(KNOWN.replace("known", "unused"));
+        assertThat(countOf("unused")).isEqualTo(keys);
+    }
+
+    @Test
+    void aNewReaderOfTheGainedColumnHasATableOfItsOwn() {
+        startAndChangeTheInputs();
+        run(KNOWN.replace("known", "wider").replace("COUNT(*)", "COUNT(most)"));
+        assertThat(countOf("wider")).isZero();
+        fill(3);
+        assertThat(countOf("wider")).isPositive();
+    }
+
     /** Each also plans without the gained column, and gives the same columns then. */
     @ParameterizedTest
     @ValueSource(
