@@ -158,6 +158,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [scale](scale.md) | What held on separate machines, and what did not |
 | [slow-is-not-dead](slow-is-not-dead.md) | A busy console node's packets, and the work that multiplied when a node was slow |
 | [where-the-time-goes](where-the-time-goes.md) | A window's phases on 390 machines, beside the hardware's limit, and what saturates first |
+| [at-full-size](at-full-size.md) | 390 and 465 machines through faults, once weak members and lost sites had been worked on |
 
 ## Bugs
 

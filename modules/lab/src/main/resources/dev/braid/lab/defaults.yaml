@@ -38,7 +38,7 @@ probes:
 data: {prefixes: 20000, zipf: 1, ipv6_pct: 25, loss_pct: 0.3, odd_pct: 0.2, anomaly_pct: 1}
 routes: {feeds: 2, rows_per_second: 50, burst_rows_per_second: 750, burst_every: 20}
 consoles: {count: 10, sites: 3, queries_each: 3, shared: false}
-queries: {lanternet: [anomalies, region_health, worst_prefixes], generated: 0, run_time: [], scripts: {}, leave_out_after: ""}
+queries: {lanternet: [anomalies, region_health, worst_prefixes], generated: 0, run_time: [], scripts: {}, leave_out_after: "", waiting: []}
 steps: []
 phases: {}
 expect:

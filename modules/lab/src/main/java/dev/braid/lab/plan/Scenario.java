@@ -101,7 +101,8 @@ public record Scenario(
             int generated,
             List<RunTimeQuery> runTime,
             Map<String, String> scripts,
-            String leaveOutAfter) {}
+            String leaveOutAfter,
+            List<String> waiting) {}
 
     /**
      * A query that steps create, and perhaps replace and drop. Its versions are copies of generated queries. Consoles

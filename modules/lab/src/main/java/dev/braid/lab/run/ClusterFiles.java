@@ -83,8 +83,7 @@ public final class ClusterFiles {
             if (!query.braidSelect().isEmpty())
                 script.append("\nCREATE QUERY " + query.name() + " AS " + query.braidSelect() + ";\n");
         Files.writeString(
-                launcher.directory().resolve(QUERIES),
-                leavingSitesOut(script.toString(), scenario.queries().leaveOutAfter()));
+                launcher.directory().resolve(QUERIES), leavingSitesOut(script.toString(), scenario.queries()));
         for (var own : scenario.queries().scripts().entrySet())
             Files.writeString(launcher.directory().resolve(own.getKey() + ".sql"), own.getValue());
         for (Scenario.RunTimeQuery query : scenario.queries().runTime())
@@ -95,11 +94,15 @@ public final class ClusterFiles {
                                 + CheckedQuery.named(query.versions().get(i)).braidSelect() + ";\n");
     }
 
-    private static String leavingSitesOut(String script, String after) {
-        if (after.isEmpty()) return script;
-        String option = "$1 WITH (leave_out_after = '" + after + "'";
-        return script.replaceAll("(CREATE QUERY \\w+) WITH \\(", option + ", ")
-                .replaceAll("(CREATE QUERY \\w+) AS", option + ") AS");
+    static String leavingSitesOut(String script, Scenario.Queries queries) {
+        if (queries.leaveOutAfter().isEmpty()) return script;
+        String option = "CREATE QUERY $1 WITH (leave_out_after = '" + queries.leaveOutAfter() + "'";
+        return Pattern.compile("CREATE QUERY (\\w+) (AS|WITH \\()")
+                .matcher(script)
+                .replaceAll(head -> {
+                    if (queries.waiting().contains(head.group(1))) return "$0";
+                    return option + (head.group(2).equals("AS") ? ") AS" : ", ");
+                });
     }
 
     private static List<List<Plan.Node>> firstTrios(Plan.Site site) {
