@@ -89,6 +89,17 @@ class MessengerTest {
     }
 
     @Test
+    void controlOfSeveralPacketsIsNotPacedOnAWayThatWasNarrow() {
+        listen("nyc-1");
+        globe.cap("ams", "nyc", 0.5, 50);
+        for (int i = 0; i < 10; i++) send("ams-1", "nyc-1", Priority.LIVE, Globe.noise(i, 50_000));
+        millisUntil(10);
+        globe.change("ams", "nyc", path -> path.bottleneck = null);
+        for (int i = 0; i < 10; i++) send("ams-1", "nyc-1", Priority.CONTROL, Globe.noise(i, 5000));
+        assertThat(millisUntil(20)).isLessThan(60);
+    }
+
+    @Test
     void aConversationInsideASiteNeedsNoPacketsJustForAcknowledgements() {
         globe.install(
                 "ams-2",

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class OutgoingMessage {
     static final int FRAGMENT_BYTES = PacketChunk.MAX_BYTES - 24;
 
+    /** Results may wait for any change of the catalog. A larger message is a transfer, which would flood a narrow link. */
+    private static final int MOST_UNPACED_CONTROL_BYTES = 32 << 10;
+
     final long id;
     final long queuedAt;
     final int length;
@@ -86,7 +89,7 @@ final class OutgoingMessage {
         @Override
         protected Lane lane() {
             if (priority == Priority.CATCH_UP) return Lane.CATCH_UP;
-            if (length <= SMALL_BYTES) return Lane.URGENT;
+            if (length <= (priority == Priority.CONTROL ? MOST_UNPACED_CONTROL_BYTES : SMALL_BYTES)) return Lane.URGENT;
             return priority == Priority.AFTER_FRAMES ? Lane.FETCH : Lane.BULK;
         }
 
