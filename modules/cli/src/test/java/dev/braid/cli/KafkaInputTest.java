@@ -14,11 +14,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -45,6 +48,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each row of a topic is saved once. The broker, the agents and the nodes are real, and each is killed. */
 @Timeout(900)
 class KafkaInputTest {
+    /** A step that takes this long will never end. */
+    private static final Duration HANG = Duration.ofMinutes(2);
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -100,7 +106,8 @@ class KafkaInputTest {
             Process ousted = agent("there");
             awaitSaved(ousted);
             Process agent = agent("here");
-            while (ousted.isAlive()) produce(random.nextInt(2), 20);
+            for (long began = System.nanoTime(); ousted.isAlive() && System.nanoTime() - began < HANG.toNanos(); )
+                produce(random.nextInt(2), 20);
             assertThat(ousted.exitValue()).isEqualTo(2);
             assertThat(directory.resolve("there.log")).content().contains("has taken over");
             assertThat(directory.resolve("here.log")).content().doesNotContain("has taken over");
@@ -115,7 +122,7 @@ class KafkaInputTest {
             produce(0, 1000);
             Thread.sleep(400);
             agent.destroy();
-            agent.waitFor();
+            exitOf(agent);
             send(1, "{\"target\": \"192.0.2.7\", \"rtt_us\": 0}");
             admin.deleteRecords(Map.of(new TopicPartition("pings", 1), RecordsToDelete.beforeOffset(ends[1])))
                     .all()
@@ -125,14 +132,12 @@ class KafkaInputTest {
             awaitSaved(agent);
             assertThat(directory.resolve("there.log")).content().contains("expired unread");
 
-            var old = admin.listConsumerGroupOffsets("braid")
-                    .partitionsToOffsetAndMetadata()
-                    .get();
+            var old = offsets();
             remakeTopicWhilePaused(agent);
-            assertThat(agent.waitFor()).isEqualTo(2);
+            assertThat(exitOf(agent)).isEqualTo(2);
             // As from a commit that was on its way, or from a mirror.
             admin.alterConsumerGroupOffsets("braid", old).all().get();
-            assertThat(agent("there").waitFor()).isEqualTo(2);
+            assertThat(exitOf(agent("there"))).isEqualTo(2);
             assertThat(directory.resolve("there.log")).content().contains("mirrored or made again");
             admin.deleteConsumerGroups(List.of("braid")).all().get();
             agent = agent("there");
@@ -151,7 +156,7 @@ class KafkaInputTest {
             agent = agent("heir");
             awaitSaved(agent);
             agent.destroy();
-            agent.waitFor();
+            exitOf(agent);
 
             int inJson = rows;
             readAvroThroughAKill();
@@ -207,6 +212,52 @@ class KafkaInputTest {
     }
 
     @Test
+    void aRunReadsAndCommitsToOneTopicWhereverItWaits() throws Exception {
+        formatBroker();
+        java("kafka.Kafka", "broker.properties");
+        Map<String, Object> settings = Map.of("bootstrap.servers", broker);
+        try (var _ = site = new RealCluster(directory, "");
+                var _ = admin = Admin.create(settings)) {
+            site.startAll();
+            Files.writeString(directory.resolve("token"), site.token("ingest"));
+            first = System.currentTimeMillis() / 1000 - 60;
+            makeTopic(5);
+            Process agent = agent("here", "--from-beginning");
+            awaitSaved(agent);
+            deleteTopic();
+            await(agent, () -> Files.readString(directory.resolve("here.log")).contains("has no topic"));
+            makeTopic(10);
+            assertThat(exitOf(agent)).as("between two memberships").isEqualTo(2);
+            assertThat(directory.resolve("here.log")).content().contains("deleted and made again");
+
+            agent = agent("here");
+            awaitSaved(agent);
+            // With no records in the last parcel, the next run begins with a commit and not with a fetch.
+            await(
+                    agent,
+                    () -> offsets().values().stream()
+                            .allMatch(each -> each.metadata().contains("\"end\":null")));
+            kill(agent);
+            for (int node = 0; node < 3; node++) site.signal(node, "STOP");
+            agent = agent("there");
+            await(agent, () -> {
+                try (Stream<Path> spools = Files.list(Files.createDirectories(directory.resolve("there")))) {
+                    return spools.anyMatch(spool -> Files.exists(spool.resolve("checkpoint")));
+                }
+            });
+            deleteTopic();
+            makeTopic(15);
+            for (int node = 0; node < 3; node++) site.signal(node, "CONT");
+            assertThat(exitOf(agent)).as("before its first fetch").isEqualTo(2);
+            assertThat(offsets()).as("the old topic's offsets").isEmpty();
+
+            awaitSaved(agent("there"));
+            assertThat(saved(rows))
+                    .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+        }
+    }
+
+    @Test
     void anAgentWaitsForItsBrokersName() throws Exception {
         broker = "kafka-1:9092";
         Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n");
@@ -215,11 +266,10 @@ class KafkaInputTest {
             ProcessBuilder builder = agentBuilder("here");
             builder.environment().put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + directory.resolve("hosts"));
             Process agent = start(builder, "here");
-            while (!Files.readString(directory.resolve("here.log"))
-                    .matches("(?s).*(No resolvable.*still trying.*){2}")) {
-                assertThat(agent.isAlive()).as("see the logs in " + directory).isTrue();
-                Thread.sleep(100);
-            }
+            await(
+                    agent,
+                    () -> Files.readString(directory.resolve("here.log"))
+                            .matches("(?s).*(No resolvable.*still trying.*){2}"));
         }
     }
 
@@ -258,7 +308,7 @@ class KafkaInputTest {
                 if (run == 0) kill(agent);
                 else awaitSaved(agent);
                 agent.destroy();
-                agent.waitFor();
+                exitOf(agent);
             }
         } finally {
             registry.stop(0);
@@ -269,18 +319,23 @@ class KafkaInputTest {
     private void remakeTopicWhilePaused(Process agent) throws Exception {
         new ProcessBuilder("sh", "-c", "kill -STOP " + agent.pid()).start().waitFor();
         long records = ends[0] + 5;
+        deleteTopic();
+        makeTopic(records);
+        new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
+    }
+
+    private void deleteTopic() throws Exception {
         admin.deleteTopics(List.of("pings")).all().get();
-        while (!admin.listConsumerGroupOffsets("braid")
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .isEmpty()) Thread.sleep(100);
+        await(() -> offsets().isEmpty());
+    }
+
+    private void makeTopic(long records) throws Exception {
         admin.createTopics(List.of(new NewTopic("pings", 3, (short) 1))).all().get();
         Arrays.fill(ends, 0);
         try (var _ = producer = new KafkaProducer<>(
                 Map.of("bootstrap.servers", broker), new StringSerializer(), new StringSerializer())) {
             while (ends[0] < records) produce(0, 1);
         }
-        new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
     }
 
     private List<Integer> saved(int inJson) throws Exception {
@@ -322,17 +377,38 @@ class KafkaInputTest {
                 + 1;
     }
 
+    private Map<TopicPartition, OffsetAndMetadata> offsets() throws Exception {
+        return admin.listConsumerGroupOffsets("braid")
+                .partitionsToOffsetAndMetadata()
+                .get();
+    }
+
     private void awaitSaved(Process agent) throws Exception {
-        while (true) {
+        await(agent, () -> {
             var committed = new long[ends.length];
-            admin.listConsumerGroupOffsets("braid")
-                    .partitionsToOffsetAndMetadata()
-                    .get()
-                    .forEach((partition, offset) -> committed[partition.partition()] = offset.offset());
-            if (Arrays.equals(committed, ends)) return;
+            offsets().forEach((partition, offset) -> committed[partition.partition()] = offset.offset());
+            return Arrays.equals(committed, ends);
+        });
+    }
+
+    private void await(Process agent, Callable<Boolean> condition) throws Exception {
+        await(() -> {
+            if (condition.call()) return true;
             assertThat(agent.isAlive()).as("see the logs in " + directory).isTrue();
-            Thread.sleep(100);
-        }
+            return false;
+        });
+    }
+
+    private void await(Callable<Boolean> condition) throws Exception {
+        for (long began = System.nanoTime(); !condition.call(); Thread.sleep(100))
+            assertThat(Duration.ofNanos(System.nanoTime() - began))
+                    .as("the wait; see the logs in " + directory)
+                    .isLessThan(HANG);
+    }
+
+    private int exitOf(Process process) throws Exception {
+        await(() -> !process.isAlive());
+        return process.exitValue();
     }
 
     private Process agent(String name, String... more) throws Exception {

@@ -60,12 +60,12 @@ final class Tenure implements ConsumerRebalanceListener {
 
     final KafkaConsumer<byte[], byte[]> consumer;
     final int recordsPerPoll;
+    final String topicId;
     final TopicCheck topicCheck;
 
     private final Admin admin;
     private final TopicOptions options;
     private final Path spool;
-    private final String topicId;
     private final int partitions;
     private String cluster = "";
     private Title title = new Title(0, "");
@@ -120,8 +120,9 @@ final class Tenure implements ConsumerRebalanceListener {
      * Joins, and returns where to go on, with a place for every partition.
      *
      * @param held null if this run has yet to take the group over. Once it has, it takes the group from no later run.
+     * @param firstTopicId that of the run's first tenure, since a run reads one topic
      */
-    Checkpoint begin(@Nullable Title held) throws IOException, ExecutionException, InterruptedException {
+    Checkpoint begin(@Nullable Title held, String firstTopicId) throws IOException, ExecutionException, InterruptedException {
         // Clusters that were set up from one recipe can have equal ids.
         cluster = Digest.of(admin.describeCluster().clusterId().get() + " " + options.brokers)
                 .toString();
@@ -130,6 +131,8 @@ final class Tenure implements ConsumerRebalanceListener {
         if (held != null) lastCommit(held);
         join();
         Checkpoint last = lastCommit(held);
+        // Only a member can leave the group, and so free it for an operator.
+        TopicCheck.checkSame(firstTopicId, topicId, options);
         Checkpoint spooled = SpooledCheckpoint.read(spool, options, topicId);
         var start = StartingPoint.of(last, spooled, cluster, topicId, options);
         Checkpoint found = start.checkpoint();
@@ -244,7 +247,7 @@ final class Tenure implements ConsumerRebalanceListener {
                 offsets.put(
                         new TopicPartition(options.topic, place.getKey()),
                         next.offsetOf(place.getKey(), place.getValue(), note));
-        topicCheck.awaitUnlessRecent();
+        topicCheck.passUnlessRecent();
         consumer.commitSync(offsets, SILENCE);
         committed = next;
         new SpooledCheckpoint(options.topic, options.group, next).write(spool);

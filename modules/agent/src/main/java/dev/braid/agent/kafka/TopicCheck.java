@@ -48,9 +48,15 @@ final class TopicCheck {
                 });
     }
 
-    /** Offsets that reach a new topic make the next run refuse to start. So a commit overlaps a check only just after the last one. */
-    void awaitUnlessRecent() {
-        if (System.nanoTime() - passedUntilNanos > 0) await();
+    /** Offsets that reach a new topic make the next run refuse to start. So every commit comes just after a check that has passed. */
+    void passUnlessRecent() {
+        if (!isRecent()) await();
+        // There may have been none, or its answer may be from before a pause.
+        if (!isRecent()) run();
+    }
+
+    private boolean isRecent() {
+        return System.nanoTime() - passedUntilNanos < 0;
     }
 
     /** Throws if the check that has begun fails. */
@@ -64,13 +70,17 @@ final class TopicCheck {
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         }
-        if (!topic.topicId().equals(original.topicId()))
-            throw new MalformedException(
-                    options.topic + " was deleted and made again; start the agent again to read it from its beginning");
+        checkSame(original.topicId().toString(), topic.topicId().toString(), options);
         if (topic.partitions().size() > original.partitions().size())
             throw new TimeoutException(options.topic + " has gained partitions");
         pending = null;
         passedUntilNanos = recentUntilNanos;
+    }
+
+    static void checkSame(String topicId, String found, TopicOptions options) {
+        if (!found.equals(topicId))
+            throw new MalformedException(
+                    options.topic + " was deleted and made again; start the agent again to read it from its beginning");
     }
 
     void run() {

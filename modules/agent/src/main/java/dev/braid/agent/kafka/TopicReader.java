@@ -52,6 +52,7 @@ public final class TopicReader implements ParcelInput {
     private @Nullable Admin admin;
     private @Nullable Tenure tenure;
     private Tenure.@Nullable Title title;
+    private @Nullable String topicId;
     private @Nullable Checkpoint start;
     private boolean hasRead;
     private volatile boolean isStopping;
@@ -95,7 +96,8 @@ public final class TopicReader implements ParcelInput {
     private void takeOver() throws IOException, ExecutionException, InterruptedException {
         var held = new Tenure(admin(), settings, options, spool);
         tenure = held;
-        Checkpoint found = held.begin(title);
+        if (topicId == null) topicId = held.topicId;
+        Checkpoint found = held.begin(title, topicId);
         start = found;
         // The spool of release 0.6 has records that the offsets are about to pass.
         if (found.note() == null && StreamWriter.hasUnsentRows(spool)) return;
