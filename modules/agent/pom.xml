@@ -9,6 +9,10 @@
   </parent>
   <artifactId>braid-agent</artifactId>
   <description>Feeds Braid from other tools' output</description>
+  <properties>
+    <!-- The JDK reads FeedProxy's setting once, so no other test's HttpClient may come before LiveSocketTest. -->
+    <reuseForks>false</reuseForks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
