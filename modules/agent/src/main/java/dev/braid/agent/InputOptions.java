@@ -10,6 +10,7 @@ import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.JsonLines;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.OtlpMetrics;
+import dev.braid.agent.formats.PrefixFilter;
 import dev.braid.agent.formats.RemoteWrite;
 import dev.braid.agent.formats.RisLive;
 import dev.braid.agent.formats.RouteChanges;
@@ -121,7 +122,7 @@ final class InputOptions {
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
             case "atlas-traceroute" -> new AtlasTraceroutes(values);
-            case "ris-live" -> new RisLive(values, changes);
+            case "ris-live" -> new RisLive(values, changes, PrefixFilter.of(filter));
             case "bgpdump" -> new BgpDump(values, changes, withTable);
             case "fping" -> new Fping(values);
             case "jsonl" -> objects(schema, values);

@@ -84,6 +84,21 @@ class FeedsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"host": "rrc00"}                                   | 10.0.0.0/8 10.1.0.0/16 10.1.1.0/24 11.0.0.0/8
+            {"prefix": "10.1.0.0/16"}                           | 10.1.0.0/16 10.1.1.0/24
+            {"prefix": "10.1.0.0/16", "lessSpecific": true}     | 10.0.0.0/8 10.1.0.0/16 10.1.1.0/24
+            {"prefix": ["10.1.0.0/16", "11.0.0.0/8"], "moreSpecific": false} | 10.1.0.0/16 11.0.0.0/8
+            """)
+    void noRouteIsAnnouncedWhoseWithdrawalTheSubscriptionLeavesOut(String filter, String routes) throws Exception {
+        Run run = pipe("""
+                {"type": "ris_message", "data": {"type": "UPDATE", "timestamp": 1700000000, "peer": "::1", "path": [1],
+                 "announcements": [{"prefixes": ["10.0.0.0/8", "10.1.0.0/16", "10.1.1.0/24", "11.0.0.0/8"]}]}}
+                """.replace("\n", "") + "~", "--format=ris-live", "--print", "--subscribe=" + filter);
+        assertThat(run.each("prefix")).containsExactly(routes.split(" "));
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             jsonl | {"target":"::1","rtt_us":1000}~{"target":"::1","rtt_us":4x00}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
             jsonl | {"target":"::1","rtt_us":1000}~{"target":~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchException;
 
 import dev.braid.agent.formats.AtlasPings;
 import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.PrefixFilter;
 import dev.braid.agent.formats.RisLive;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextValues;
@@ -79,7 +80,7 @@ class LiveSocketTest {
     }
 
     private void followRis(String filter, Duration pingInterval) {
-        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, routes));
+        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, routes, PrefixFilter.of(null)));
     }
 
     private String nextChange() throws InterruptedException {
@@ -201,7 +202,8 @@ class LiveSocketTest {
 
     @Test
     void theRoutesOfAnEarlierRunAreWithdrawnAtTheStartAndThoseOfThisOneAtItsEnd() throws Exception {
-        new RisLive(VALUES, routes).read(new BufferedReader(new StringReader(ANNOUNCEMENT.formatted(1))), _ -> {});
+        new RisLive(VALUES, routes, PrefixFilter.of(null))
+                .read(new BufferedReader(new StringReader(ANNOUNCEMENT.formatted(1))), _ -> {});
         followRis(null, Duration.ofMinutes(1));
         assertThat(nextChange()).isEqualTo("withdraw 10.1.0.0/16");
         try (Socket client = server.accept()) {
@@ -222,7 +224,7 @@ class LiveSocketTest {
                 Map.of("HTTP_PROXY", proxy, "no_proxy", "eed.test"),
                 LiveSocket.Dialect.ris(null),
                 Duration.ofMinutes(1),
-                new RisLive(VALUES, routes));
+                new RisLive(VALUES, routes, PrefixFilter.of(null)));
         try (Socket client = server.accept()) {
             assertThat(head(client).getFirst()).startsWith("CONNECT feed.test:80 ");
             write(

@@ -19,8 +19,10 @@ public final class RisLive implements Format {
 
     private final TextValues values;
     private final RouteChanges changes;
+    private final PrefixFilter filter;
 
-    public RisLive(TextValues values, RouteChanges changes) {
+    public RisLive(TextValues values, RouteChanges changes, PrefixFilter filter) {
+        this.filter = filter;
         this.changes = changes;
         this.values = values;
     }
@@ -77,10 +79,11 @@ public final class RisLive implements Format {
     }
 
     /** Older messages repeat an IPv6 prefix under each of its next hops. */
-    private static List<Net> prefixes(Stream<JsonNode> texts) {
+    private List<Net> prefixes(Stream<JsonNode> texts) {
         return texts.map(JsonNode::asText)
                 .filter(text -> !text.equals(END_OF_TABLE))
                 .map(RouteChanges::prefix)
+                .filter(filter::takes)
                 .distinct()
                 .toList();
     }
