@@ -42,6 +42,7 @@ final class Request {
     /** The samples that could be no rows. Every reading finds them again. */
     private long unreadable;
 
+    private long newestMillis = arrivedMillis;
     private String problem = "";
     private boolean isReadable = true;
     private boolean isSorted;
@@ -76,11 +77,9 @@ final class Request {
         isSorted = true;
     }
 
-    /** That of a row, or of the last if it has no more. */
+    /** That of a row, or the newest if it has no more. Its last may be old, as from an exporter that gives its own times. */
     long ownMillis(int row) {
-        return samples.isEmpty()
-                ? arrivedMillis
-                : feed.timeOf(samples.get(Math.min(row, samples.size() - 1)).values(), arrivedMillis);
+        return row < samples.size() ? feed.timeOf(samples.get(row).values(), arrivedMillis) : newestMillis;
     }
 
     Outcome awaitOutcome(long seconds) throws ExecutionException, InterruptedException, TimeoutException {
@@ -134,6 +133,10 @@ final class Request {
                 }
             });
             samples = found;
+            newestMillis = found.stream()
+                    .mapToLong(each -> feed.timeOf(each.values(), arrivedMillis))
+                    .max()
+                    .orElse(arrivedMillis);
         } catch (MalformedException | TooManyRows e) {
             isReadable = false;
             problem = String.valueOf(e.getMessage());
