@@ -46,7 +46,7 @@ They had the present time, so no archive could bring a route back.
 | Withdraw nothing for an archive | Simple, but a recording of RIS Live on a pipe has the same fault, and a stopped pipeline would keep its routes. |
 | **The time of the route's own announcement, and a later place** | Chosen. It undoes that row and no other. Its stamp is the present, so it is on time and never expired. |
 
-So the agent keeps a time for each route of each session: 8 bytes, where it had a bit. Its log gets an entry for each announcement with a newer time, and not just for each new route. Routes that 0.7 logged have no time, and are withdrawn in the present.
+So the agent keeps a time for each route of each session: 8 bytes, where it had a bit. Its log gets an entry for each announcement with a newer time, and not just for each new route. Routes that 0.7 logged get [the first time that follows its rows](#rows-that-07-saved).
 
 A session's end may have only its second, where announcements have fractions. It then withdraws that second's routes too, at their own times.
 
@@ -55,7 +55,21 @@ A session's end may have only its second, where announcements have fractions. It
 [input-order.py](../checks/campaigns/input-order.py) pipes 12,000 drawn rows through three runs of an agent, and checks two tables: live, after all nodes were killed, from the past, and in `braid run` on an export.
 With one seed, 0.7 had 320 of 1,995 keys wrong in each, and this design none.
 
-One case is left. A row that an agent of 0.7 saved has only its moved `ts`, so it beats a later row of its key whose own time is before that. That needs both within 5 s, on either side of the agent's upgrade. It lasts until the key's next row.
+## Rows that 0.7 saved
+
+Such a row has only its moved `ts`, so it beat a later row of its key whose own time was before that. These were compared on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Let any row with an order beat every row with none | Rows from `curl` and from sockets have none either, and an archive would undo them. |
+| Rank a row with no order 5 s early | The same, for 5 s. |
+| Rank each new row no earlier than 0.7's end | An archive would beat newer rows. New rows with different times would tie, and go by their places. |
+| **Rank the rows of 0.7's last 5 s in its last millisecond, with their own times in their places' top bits** | Chosen. They follow all of 0.7's rows, precede all later ones, and keep their own order. No node changes. |
+
+Every later run must map those 5 s alike, or a restart would reorder them. So the time stays in the spool for good, as the name of an empty file, which a full disk has room for. Kafka's note has it too, for a successor with no spool.
+
+Release 0.7 saved no own times, so one doubt remains. It may have sent a key's row of 12:00:04 and its successor one of 12:00:02, or the first may have been of 12:00:01. The site holds the same in both. The later in the input wins, as it did with 0.7 on both sides.
+For the same reason a key that two agents feed can go by the input for those 5 s. An export shows the mapped times in `input_order`, and their places pass 2^53.
 
 ## Costs
 

@@ -48,6 +48,25 @@ Each ran once, on a machine with more work than cores, and saved every row once.
 | `campaigns/topic-through-power-loss.py 1 8` | Eight failures of the spool's disk. None met a full one. | 4,038 |
 | `regressions/outputs/topic-to-tables.py 1 12` | Twelve kills and pauses of the agent, the broker, nodes and the sink, with four partitions and aborted transactions | 233,824, of which 119,012 were on time |
 
+## Offsets that are set after a kill, with no spool
+
+This still counts the last parcel twice (`kafka-reset-without-spool-counts-twice`). Setting a group's offsets drops their metadata, and so the label. A new agent then can't tell these apart:
+
+1. An agent saved records 100 to 119, and died before its next commit. Its spool was lost, and an operator set the offset to 100. The new agent must begin at 120.
+2. An agent died just before it sent those records, or was stopped at 100, or there never was one. The operator set the offset to 100. The new agent must begin at 100.
+
+Kafka has the same records, offset and empty group in both. The site differs, but an ingest token reads nothing, and a batch has no offsets. These were tried on paper:
+
+| Option | Verdict |
+| --- | --- |
+| Commit the parcel's end, and keep its start in the note | The same step then loses the parcel, which is worse. |
+| Commit again as soon as a parcel is saved | A further round trip for each. The parcel is still open between its receipt and that commit, so the script would only fail less often. |
+| Keep the note in a second group | It needs a further ACL, so agents that follow 0.7's manual would stop. No membership fences its commits. |
+| Refuse offsets that no agent has set, unless a spool knows them | That refuses the second history too, which is how an operator chooses a start. Whoever confirms the offsets knows no more than the agent. |
+| Ask the site whether this source's last run was cut short | A new machine has another name. And the answer doesn't say where the parcel ended. |
+
+So it takes an operator's step that the move doesn't need. Left alone, the group has all that a new agent needs.
+
 ## Costs
 
 One parcel is in flight, at most ten a second, of up to 50,000 records. A window waits for one commit more, and up to 2 s when Kafka's coordinator hangs. Throughput was not compared with 0.6.

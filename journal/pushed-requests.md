@@ -57,6 +57,23 @@ Prometheus stores a sample that has its own time once, but sends it after every 
 This is a bounded memory of keys, like the one that [failed for order](input-order.md). It differs in being stored with each parcel's outcome, in the same sync, and in holding 1.5 to 3 million series. Beyond those, or with a lost spool, a repeat counts again.
 The old number of a series was built on `String.hashCode`, which is the same for `Aa` and `BB`. That cost a millisecond then, and would now lose a sample, so the hash is new. It has the value and OTLP's nanoseconds too, so that only a true repeat is dropped.
 
+### Older repeats
+
+A repeat that is older than its series' last two samples counts again. Once the agent has forgotten a sample, these look the same to it:
+
+1. A series' samples of 12:00, 12:01 and 12:02 were saved, and that of 12:00 comes again in another request.
+2. Those of 12:01 and 12:02 overtook the one of 12:00, which comes for the first time.
+
+Any bounded memory has such a pair. These were tried on paper:
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a sample that is no newer than one that its series has forgotten | Nothing counts twice, and the sender is told. But it doesn't send again, so the second history loses its sample. That one is ordinary: a collector drains its queue with several requests at once, and a backfill runs beside live samples. |
+| Remember more of each series | It moves the limit, at 24 MiB for each further sample. |
+| Keep every sample's hash on disk, for the site's retention | Exact. At 200,000 samples a second that is 138 GB a day, on the agent's machine. |
+
+The first history needs a sender that packs an answered sample into a new request, three samples later. Prometheus repeats only a series' newest, and a retry has the same content, which the log knows. So the agent goes on saving what it can't know.
+
 ## What those cost
 
 `push.py prometheus`, with eight senders, alternating with release 0.7 on a machine whose load was about three times its cores. The later build also has [the rows' order](input-order.md), and [covers only read time](covering-read-time.md).

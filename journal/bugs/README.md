@@ -814,6 +814,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - agent-needs-its-own-name-to-resolve ([script](../../checks/regressions/senders/agent-needs-its-own-name-to-resolve.md))
 - [agent-stays-behind-on-narrow-link](agent-stays-behind-on-narrow-link.md) ([script](../../checks/regressions/senders/agent-stays-behind-on-narrow-link.md))
 - [backlog-by-series-gives-short-windows](backlog-by-series-gives-short-windows.md) ([script](../../checks/regressions/connectors/backlog-by-series-gives-short-windows.md))
+- [backlogs-recent-row-holds-windows](backlogs-recent-row-holds-windows.md)
 - [blocked-routes-agent-ignores-sigterm](blocked-routes-agent-ignores-sigterm.md) ([script](../../checks/regressions/senders/blocked-routes-agent-ignores-sigterm.md))
 - [capital-value-column-stays-null](capital-value-column-stays-null.md) ([script](../../checks/regressions/connectors/capital-value-column-stays-null.md))
 - [changed-address-forgets-pushed-requests](changed-address-forgets-pushed-requests.md) ([script](../../checks/regressions/connectors/changed-address-forgets-pushed-requests.md))
@@ -826,12 +827,14 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [expired-backlog-ends-the-agent](expired-backlog-ends-the-agent.md) ([script](../../checks/regressions/senders/expired-backlog-ends-the-agent.md))
 - [far-duplicates-count-as-pings](far-duplicates-count-as-pings.md) ([script](../../checks/regressions/connectors/far-duplicates-count-as-pings.md))
 - [filtered-pipe-gives-empty-windows](filtered-pipe-gives-empty-windows.md) ([script](../../checks/regressions/connectors/filtered-pipe-gives-empty-windows.md))
+- [finished-parcels-rows-miss-their-windows](finished-parcels-rows-miss-their-windows.md)
 - [fping-loop-counts-twice](fping-loop-counts-twice.md)
 - [full-spool-is-never-sent](full-spool-is-never-sent.md) ([script](../../checks/regressions/senders/full-spool-is-never-sent.md))
 - [ingest-list-leads-to-other-site](ingest-list-leads-to-other-site.md)
 - interval-report-becomes-rows ([script](../../checks/regressions/connectors/interval-report-becomes-rows.md))
 - [kafka-added-field-skips-records](kafka-added-field-skips-records.md) ([script](../../checks/regressions/connectors/kafka-added-field-skips-records.md))
 - [kafka-agent-exits-with-its-brokers-name](kafka-agent-exits-with-its-brokers-name.md) ([script](../../checks/regressions/connectors/kafka-agent-exits-with-its-brokers-name.md))
+- [kafka-agent-goes-on-with-a-remade-topic](kafka-agent-goes-on-with-a-remade-topic.md)
 - [kafka-agent-never-catches-up](kafka-agent-never-catches-up.md) ([script](../../checks/regressions/connectors/kafka-agent-never-catches-up.md))
 - [kafka-agent-takes-itself-for-a-rival](kafka-agent-takes-itself-for-a-rival.md) ([script](../../checks/regressions/connectors/kafka-agent-takes-itself-for-a-rival.md))
 - [kafka-brokers-power-loss-ends-the-agent](kafka-brokers-power-loss-ends-the-agent.md) ([script](../../checks/regressions/connectors/kafka-brokers-power-loss-ends-the-agent.md))
@@ -897,11 +900,13 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [region-filter-waits](region-filter-waits.md)
 - [repeated-request-hides-skipped-samples](repeated-request-hides-skipped-samples.md) ([script](../../checks/regressions/connectors/repeated-request-hides-skipped-samples.md))
 - [replay-forgets-routes-it-never-withdrew](replay-forgets-routes-it-never-withdrew.md)
+- [request-that-ends-in-an-old-sample-stops-catching-up](request-that-ends-in-an-old-sample-stops-catching-up.md)
 - [restart-with-earlier-clock-overwrites-spool](restart-with-earlier-clock-overwrites-spool.md) ([script](../../checks/regressions/senders/restart-with-earlier-clock-overwrites-spool.md))
 - [restarted-agent-repeats-a-whole-run](restarted-agent-repeats-a-whole-run.md)
 - [restarted-agent-turns-prometheus-away](restarted-agent-turns-prometheus-away.md) ([script](../../checks/regressions/connectors/restarted-agent-turns-prometheus-away.md))
 - [routes-agent-deaf-after-restart-in-outage](routes-agent-deaf-after-restart-in-outage.md) ([script](../../checks/regressions/senders/routes-agent-deaf-after-restart-in-outage.md))
 - [routes-agent-never-starts-beside-dead-node](routes-agent-never-starts-beside-dead-node.md) ([script](../../checks/regressions/senders/routes-agent-never-starts-beside-dead-node.md))
+- [routes-beyond-the-subscription-stay-announced](routes-beyond-the-subscription-stay-announced.md)
 - [rows-after-a-freeze-get-old-times](rows-after-a-freeze-get-old-times.md)
 - [rows-follow-a-null-time](rows-follow-a-null-time.md)
 - [second-csv-header-swaps-columns](second-csv-header-swaps-columns.md) ([script](../../checks/regressions/senders/second-csv-header-swaps-columns.md))
@@ -931,6 +936,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [two-sites-agents-share-a-spool](two-sites-agents-share-a-spool.md)
 - [unsent-pings-are-lost-at-the-wrong-time](unsent-pings-are-lost-at-the-wrong-time.md) ([script](../../checks/regressions/connectors/unsent-pings-are-lost-at-the-wrong-time.md))
 - [unsorted-file-keeps-dead-route](unsorted-file-keeps-dead-route.md) ([script](../../checks/regressions/senders/unsorted-file-keeps-dead-route.md))
+- [upgraded-agent-loses-to-its-predecessors-rows](upgraded-agent-loses-to-its-predecessors-rows.md) ([script](../../checks/regressions/senders/upgraded-agent-loses-to-its-predecessors-rows.md))
 - [upload-stuck-after-cut](upload-stuck-after-cut.md) ([script](../../checks/regressions/senders/upload-stuck-after-cut.md))
 
 ## A sink writes each window once and whole

@@ -289,7 +289,9 @@ public final class AgentCommand implements Tool {
                     finish(writer);
                 })));
         // Opened only now, when the writer has locked the directory.
-        try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
+        try (var opened = input.isRouting()
+                ? new RouteLog(directory.resolve("routes"), writer.afterMovedRows(), System::nanoTime)
+                : null) {
             routes = opened;
             if (opened != null) writer.flushBeforeEachBatch(opened::syncRoutes);
             var changes = new RouteChanges(

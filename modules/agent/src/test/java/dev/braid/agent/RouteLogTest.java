@@ -28,7 +28,7 @@ class RouteLogTest {
     private long nanos;
 
     private RouteLog open() throws IOException {
-        return new RouteLog(directory.resolve("routes"), () -> nanos);
+        return new RouteLog(directory.resolve("routes"), -1, () -> nanos);
     }
 
     private List<BgpRoute> afterRestart(String peer) throws IOException {
@@ -79,16 +79,30 @@ class RouteLogTest {
 
     @Test
     void theRoutesThatRelease07LoggedHaveNoTimes() throws IOException {
-        Files.write(
-                directory.resolve("routes"),
-                HexFormat.of()
-                        .parseHex(
-                                "00000003e06b2b6c0001610000000e8e6ba2f901000000000000000a0008000101000000127d9caa410100000000b80d012080fe03f8020137010100000003f33bd8980001620000000e9d3b510d01000000000000000a00080001020000000e72625d3302000000000000000a0008000101"));
+        writeLogOfRelease07();
         try (var log = open()) {
             assertThat(log.of("a")).containsExactly(SECOND);
             assertThat(log.of("b")).containsExactly(FIRST);
             assertThat(log.timeOf("b", FIRST)).isEqualTo(RouteLog.UNTIMED);
         }
+    }
+
+    /** Withdrawn in the present, they would beat their next announcements, which are a little old when they come. */
+    @Test
+    void theyKeepTheTimeThatTheSpoolGivesThem() throws IOException {
+        writeLogOfRelease07();
+        new RouteLog(directory.resolve("routes"), 7000, () -> nanos).close();
+        try (var log = open()) {
+            assertThat(log.timeOf("b", FIRST)).isEqualTo(7000);
+        }
+    }
+
+    private void writeLogOfRelease07() throws IOException {
+        Files.write(
+                directory.resolve("routes"),
+                HexFormat.of()
+                        .parseHex(
+                                "00000003e06b2b6c0001610000000e8e6ba2f901000000000000000a0008000101000000127d9caa410100000000b80d012080fe03f8020137010100000003f33bd8980001620000000e9d3b510d01000000000000000a00080001020000000e72625d3302000000000000000a0008000101"));
     }
 
     /** Otherwise a power loss could bring the old file back, without the routes that were added since. */

@@ -87,11 +87,12 @@ final class LateRows {
     /** A key's rows with one time get later milliseconds of their window, for queries that go by {@code ts} alone. */
     void add(
             String carrier,
+            long own,
             List<? extends @Nullable Object> values,
             @Nullable String rowSource,
             @Nullable Object key,
             OwnTimes.Position position) {
-        long own = position.ownMillis(), window = Windows.of(own);
+        long window = Windows.of(own);
         OpenBatches.checkSource(rowSource);
         String source = rowSource == null ? writer : rowSource;
         var slot = new Slot(window, carrier);

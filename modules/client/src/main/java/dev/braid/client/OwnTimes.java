@@ -14,14 +14,19 @@ public final class OwnTimes {
     /** Places count on from the clock's microseconds, so a later run's are greater though it remembers none. */
     private static final long PLACES_PER_MILLI = 1000;
 
+    /** Enough for 35 years of places, and leaves room for the tolerance's milliseconds. */
+    private static final int PLACE_BITS = 50;
+
     /** Where a row stood in its input. */
-    record Position(long ownMillis, long place) {
+    record Position(long millis, long place) {
         void giveToLast(Rows rows) {
-            rows.order().set(rows.size() - 1, ownMillis, place);
+            rows.order().set(rows.size() - 1, millis, place);
         }
     }
 
+    private long counted;
     private long lastPlace;
+    private long movedUntil;
 
     OwnTimes() {}
 
@@ -40,7 +45,20 @@ public final class OwnTimes {
 
     /** An earlier run's clock may have been ahead of this one. */
     void follow(long earlierRunsUntil) {
-        lastPlace = Math.max(lastPlace, PLACES_PER_MILLI * earlierRunsUntil);
+        counted = Math.max(counted, PLACES_PER_MILLI * earlierRunsUntil);
+    }
+
+    /**
+     * Release 0.7 saved no order, so its rows go by stamps that are up to the tolerance after their own times. Rows of its last 5 s
+     * therefore take its last millisecond, and their places keep their order. Every later run of the input must be told the same.
+     */
+    void followMoved(long untilMillis) {
+        movedUntil = Math.max(movedUntil, untilMillis);
+        follow(movedUntil);
+    }
+
+    long movedUntil() {
+        return movedUntil;
     }
 
     long lastPlace() {
@@ -50,6 +68,10 @@ public final class OwnTimes {
     /** For the input's next row. */
     Position next(long ownMillis, long nowMillis) {
         follow(nowMillis);
-        return new Position(ownMillis, ++lastPlace);
+        lastPlace = ++counted;
+        long sinceFirst = ownMillis - (movedUntil - TOLERANCE_MILLIS);
+        if (sinceFirst < 0 || ownMillis >= movedUntil) return new Position(ownMillis, lastPlace);
+        lastPlace = (sinceFirst << PLACE_BITS) + counted - PLACES_PER_MILLI * movedUntil;
+        return new Position(movedUntil - 1, lastPlace);
     }
 }

@@ -54,6 +54,11 @@ public final class Parcel {
             return new Label(carrier, packedMillis, lateBefore, site, stream, source, from, from, columns);
         }
 
+        /** The site waits only for the windows from here on, so a recent row that a carrier takes goes no earlier. */
+        private long firstRecentMillis() {
+            return isOfRelease07() ? 0 : Math.min(from, packedMillis);
+        }
+
         private boolean isOfRelease07() {
             return lateBefore == 0;
         }
@@ -170,9 +175,16 @@ public final class Parcel {
         long stamp = OwnTimes.stamp(ownMillis, Math.min(arrivedMillis, packedMillis));
         OwnTimes.Position position = times.next(ownMillis, nowMillis);
         if (!isLate && recent != null) recent.addAt(stamp, values, source, key, position);
-        else if (isLate || !recentAreSaved)
-            late.add(carrier + (isLate ? "." : "+") + Windows.of(ownMillis) % CARRIERS, values, source, key, position);
-        else {
+        else if (isLate || !recentAreSaved) {
+            long millis = isLate ? ownMillis : Math.max(ownMillis, label().firstRecentMillis());
+            late.add(
+                    carrier + (isLate ? "." : "+") + Windows.of(millis) % CARRIERS,
+                    millis,
+                    values,
+                    source,
+                    key,
+                    position);
+        } else {
             // A bad row must throw again, since it is not among those that are saved.
             var row = new ArrayList<@Nullable Object>(values);
             row.addFirst(stamp);

@@ -83,6 +83,7 @@ public final class ParcelWriter implements Closeable {
             if (spool.coveredUntil() - clock.millis() <= MOST_AHEAD_MILLIS) from = spool.coveredUntil();
             isRunning = from > 0 && spool.wasInterrupted();
             times.follow(from);
+            times.followMoved(spool.movedUntil);
         } catch (IOException | InterruptedException e) {
             release();
             throw e;
@@ -119,6 +120,16 @@ public final class ParcelWriter implements Closeable {
         answeredMillis = 0;
     }
 
+    /** Takes it that release 0.7 has sent this input's rows up to this time, though the spool may not say so. */
+    public void followMoved(long untilMillis) {
+        times.followMoved(untilMillis);
+    }
+
+    /** What a successor with another spool must be told, or zero. */
+    public long movedUntil() {
+        return times.movedUntil();
+    }
+
     /** Packs again the rows of a parcel that may not have been saved whole, and returns once they are. Nothing may be sent between the two. */
     public void finish(Parcel.Label label, Packer packer) throws IOException, InterruptedException {
         if (!label.stream().equals(sender.stream))
@@ -148,8 +159,12 @@ public final class ParcelWriter implements Closeable {
         ask(input);
         Parcel parcel = begin();
         input.fill(parcel);
-        parcel.seal(site(), Math.min(input.readUntil(), parcel.packedMillis()));
+        long readUntil = Math.min(input.readUntil(), parcel.packedMillis());
+        boolean isBacklog = !isRunning && readUntil < parcel.packedMillis() - OwnTimes.TOLERANCE_MILLIS;
+        parcel.seal(site(), readUntil);
         deliver(parcel, input);
+        // A backlog can have a row that passes for recent, as from a producer whose clock was ahead.
+        if (isBacklog) pause();
         // The rows of one key can take the stamps ahead of the clock.
         Thread.sleep(Math.clamp(from - clock.millis(), 0, LONGEST_REST_MILLIS));
     }

@@ -11,6 +11,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -32,6 +33,10 @@ class Spool implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
     private static final String PACKED = "packed";
+
+    /** Begins the name of an empty file, which a full disk has room for. */
+    private static final String MOVED_UNTIL = "moved-until-";
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Release 0.6 committed a batch of Kafka's records by naming it in this file, and gave it its name only then. */
@@ -52,6 +57,9 @@ class Spool implements AutoCloseable {
     final Path directory;
     /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file, and then a line of {@link Marks}. */
     private final RandomAccessFile lock;
+
+    /** Where the last run of release 0.7 or earlier ended, or zero. */
+    final long movedUntil;
 
     final Backlog backlog = new Backlog();
 
@@ -81,6 +89,7 @@ class Spool implements AutoCloseable {
             finishBookmarkedBatch();
             enqueueLeftovers();
             recordColumns(schema);
+            movedUntil = findMovedUntil();
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -123,6 +132,19 @@ class Spool implements AutoCloseable {
             // The lock is seldom synced, so after a power loss it may be older than the files.
             if (!SpoolFile.isCarried(file) && until > coveredUntil()) noteCovered(until, false);
         }
+    }
+
+    /** The first run of a later release notes it. A site has saved no row from a clock that was far ahead. */
+    private long findMovedUntil() throws IOException {
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(directory, MOVED_UNTIL + "[0-9]*")) {
+            for (Path note : notes)
+                return Long.parseLong(note.getFileName().toString().substring(MOVED_UNTIL.length()));
+        }
+        long covered = coveredUntil();
+        long until = covered - System.currentTimeMillis() > 2 * OwnTimes.TOLERANCE_MILLIS ? 0 : covered;
+        Files.createFile(directory.resolve(MOVED_UNTIL + until));
+        Directories.syncNames(directory);
+        return until;
     }
 
     static List<Path> unsentIn(Path directory) throws IOException {

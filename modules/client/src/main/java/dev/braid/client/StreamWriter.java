@@ -105,6 +105,7 @@ public final class StreamWriter implements AutoCloseable {
             if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
             open.startAt(endOfLastRun(listener));
             times.follow(open.from());
+            times.followMoved(spool.movedUntil);
             boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
             long start;
             // The end of the last run must not leave alone, or the site would not wait for this one.
@@ -231,7 +232,7 @@ public final class StreamWriter implements AutoCloseable {
             read.noteWaiting(false);
         }
         read.noteLateRow();
-        late.add(carrier, values, source, key, times.next(ownMillis, now));
+        late.add(carrier, ownMillis, values, source, key, times.next(ownMillis, now));
         return true;
     }
 
@@ -241,6 +242,11 @@ public final class StreamWriter implements AutoCloseable {
             throws IOException {
         long now = awaitPresent();
         open.add(now, values, source, key, times.next(ownMillis, now));
+    }
+
+    /** The earliest own time that {@code LATEST} puts after all rows that release 0.7 sent from this spool. It is negative if that had no run. */
+    public long afterMovedRows() {
+        return spool.movedUntil - OwnTimes.TOLERANCE_MILLIS;
     }
 
     private boolean hasRoomForLateRow() {

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.InputOrder;
 import dev.braid.frame.Rows;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -167,6 +171,40 @@ class OwnTimesTest {
         assertThat(byPlace.values())
                 .containsExactlyElementsOf(IntStream.range(0, own.size())
                         .mapToObj(row -> List.of((long) row, own.get(row)))
+                        .toList());
+    }
+
+    /** That release saved no order, so its last row goes by a stamp that can be 5 s after its own time. */
+    @Test
+    void rowsOfTheLastSecondsOfRelease07FollowItsRowsAndKeepTheirOrderThroughARestart() throws Exception {
+        long end = System.currentTimeMillis();
+        Files.write(
+                spool.resolve("lock"),
+                ByteBuffer.allocate(9).putLong(end).put((byte) 1).array());
+        var own = new ArrayList<Long>();
+        for (int run = 0; run < 2; run++)
+            try (var writer = writer(InstantSource.system())) {
+                for (int row = 0; row < 300; row++) {
+                    own.add(end - 6000 + 500 * random.nextInt(15) - random.nextInt(2));
+                    writer.addRowAt(own.getLast(), List.of("::1", own.size() - 1), null, null);
+                }
+            }
+        record Ranked(int row, long millis, long place) {}
+        var ranked = new ArrayList<>(List.of(new Ranked(-1, end - 1, InputOrder.NONE)));
+        for (Batch batch : site.saved) {
+            var rows = new Rows(MockSite.SCHEMA);
+            batch.appendTo(rows);
+            for (int row = 0; row < rows.size(); row++)
+                ranked.add(new Ranked(
+                        (int) rows.longs(2).get(row),
+                        rows.order().ownMillis(row),
+                        rows.order().place(row)));
+        }
+        ranked.sort(Comparator.comparingLong(Ranked::millis).thenComparingLong(Ranked::place));
+        assertThat(ranked.stream().map(Ranked::row))
+                .containsExactlyElementsOf(IntStream.range(-1, own.size())
+                        .boxed()
+                        .sorted(Comparator.comparingLong(row -> row < 0 ? end - 5000 : own.get(row)))
                         .toList());
     }
 

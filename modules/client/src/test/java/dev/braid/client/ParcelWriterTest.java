@@ -154,6 +154,32 @@ class ParcelWriterTest {
     }
 
     @Test
+    void aBacklogsRecentRowLeavesNoWindowWaiting() throws Exception {
+        log.arrive(-60_000);
+        letRowsArrive(100, 10);
+        clock.addAndGet(60_000);
+        try (var writer = writer("a")) {
+            writer.send(log);
+            assertThat(ownBatches().getFirst().rowCount()).isOne();
+            assertThat(ownBatches().getLast().last()).isTrue();
+            assertThat(writer.awaitedFrom()).isZero();
+        }
+    }
+
+    @Test
+    void theRecentRowsOfAKilledWritersParcelGoToWindowsThatWaitForIt() throws Exception {
+        try (var writer = writer("a");
+                var heir = writer("b")) {
+            log.sendAll(writer);
+            letRowsArrive(10, 10);
+            log.failsAfterStoring = true;
+            assertThatThrownBy(() -> log.sendAll(writer)).hasMessage("killed");
+            heir.finish(log.label, parcel -> log.rows.forEach(row -> add(row, parcel)));
+        }
+        assertThat(site.stamps().values()).hasSize(10).allMatch(stamp -> stamp >= log.label.from());
+    }
+
+    @Test
     void aReplacedWritersLastBatchIsNotTakenForItsSuccessorsRows() throws Exception {
         try (var replaced = writer("a");
                 var successor = writer("b");

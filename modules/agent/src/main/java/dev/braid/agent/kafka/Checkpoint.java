@@ -37,6 +37,7 @@ record Checkpoint(
      * @param number counts the group's commits
      * @param epoch is greater for each run that takes the group over. Release 0.7 left it out, and so has 0.
      * @param coveredUntil from where the site may be waiting for the source, or zero
+     * @param movedUntil where the group's last run of release 0.7 ended, or zero
      */
     record Note(
             long number,
@@ -45,6 +46,7 @@ record Checkpoint(
             String site,
             String source,
             long coveredUntil,
+            long movedUntil,
             Parcel.@Nullable Label parcel) {}
 
     private record Stored(Note note, @Nullable Place end) {}
@@ -87,6 +89,12 @@ record Checkpoint(
         return note == null ? 0 : note.epoch();
     }
 
+    long movedUntil() {
+        if (note == null) return 0;
+        if (note.epoch() > 0) return note.movedUntil();
+        return Math.max(note.coveredUntil(), note.parcel() instanceof Parcel.Label last ? last.until() : 0);
+    }
+
     /** Whether another run has taken the group over from this one. If Kafka has lost a commit, two runs can have one epoch. */
     boolean replaces(long runEpoch, String runReader) {
         return epoch() > runEpoch || (epoch() == runEpoch && !reader.isEmpty() && !reader.equals(runReader));
@@ -94,6 +102,21 @@ record Checkpoint(
 
     Parcel.@Nullable Label parcel() {
         return note == null ? null : note.parcel();
+    }
+
+    /** It has no places, but the site may still be waiting for the last run's source. */
+    Checkpoint forNewTopic(String newId, String newReader) {
+        if (note == null) return new Checkpoint(newId, newReader, STOPPED, null, Map.of(), Map.of());
+        var kept = new Note(
+                note.number(),
+                note.epoch(),
+                note.cluster(),
+                note.site(),
+                note.source(),
+                note.coveredUntil(),
+                movedUntil(),
+                null);
+        return new Checkpoint(newId, newReader, state, kept, Map.of(), Map.of());
     }
 
     boolean isIn(String cluster) {

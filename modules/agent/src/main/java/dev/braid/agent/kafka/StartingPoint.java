@@ -27,8 +27,7 @@ record StartingPoint(Checkpoint checkpoint, String reader, boolean skipsThePast)
         if (!chosen.topicId().isEmpty() && !chosen.topicId().equals(topicId)) {
             // Kafka deletes a topic's offsets with it, and a mirror copies them.
             if (!hasOffsets && (chosen.isIn(cluster) || options.fromBeginning))
-                return new StartingPoint(
-                        new Checkpoint(topicId, reader, Checkpoint.STOPPED, null, Map.of(), Map.of()), reader, false);
+                return new StartingPoint(chosen.forNewTopic(topicId, reader), reader, false);
             throw new MalformedException("the group " + options.group + " last read another topic of the name "
                     + options.topic + ", as when a topic is mirrored or made again. Say where to go on, with " + reset
                     + (hasOffsets ? " --to-current or --to-earliest" : ", or with --from-beginning"));

@@ -122,7 +122,8 @@ final class Tenure implements ConsumerRebalanceListener {
      * @param held null if this run has yet to take the group over. Once it has, it takes the group from no later run.
      * @param firstTopicId that of the run's first tenure, since a run reads one topic
      */
-    Checkpoint begin(@Nullable Title held, String firstTopicId) throws IOException, ExecutionException, InterruptedException {
+    Checkpoint begin(@Nullable Title held, String firstTopicId)
+            throws IOException, ExecutionException, InterruptedException {
         // Clusters that were set up from one recipe can have equal ids.
         cluster = Digest.of(admin.describeCluster().clusterId().get() + " " + options.brokers)
                 .toString();
@@ -236,10 +237,18 @@ final class Tenure implements ConsumerRebalanceListener {
             Map<Integer, Place> saved,
             Parcel.@Nullable Label parcel,
             Map<Integer, Place> ends,
-            Coverage coverage)
+            Coverage coverage,
+            long movedUntil)
             throws IOException {
         var note = new Checkpoint.Note(
-                ++number, title.epoch(), cluster, coverage.site(), coverage.source(), coverage.until(), parcel);
+                ++number,
+                title.epoch(),
+                cluster,
+                coverage.site(),
+                coverage.source(),
+                coverage.until(),
+                movedUntil,
+                parcel);
         var next = new Checkpoint(topicId, title.reader(), state, note, new TreeMap<>(saved), new TreeMap<>(ends));
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         for (Map.Entry<Integer, Place> place : saved.entrySet())

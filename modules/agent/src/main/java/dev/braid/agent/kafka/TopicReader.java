@@ -54,6 +54,7 @@ public final class TopicReader implements ParcelInput {
     private Tenure.@Nullable Title title;
     private @Nullable String topicId;
     private @Nullable Checkpoint start;
+    private long movedUntil;
     private boolean hasRead;
     private volatile boolean isStopping;
 
@@ -99,6 +100,7 @@ public final class TopicReader implements ParcelInput {
         if (topicId == null) topicId = held.topicId;
         Checkpoint found = held.begin(title, topicId);
         start = found;
+        movedUntil = Math.max(movedUntil, found.movedUntil());
         // The spool of release 0.6 has records that the offsets are about to pass.
         if (found.note() == null && StreamWriter.hasUnsentRows(spool)) return;
         commit(held, Checkpoint.READING, found.partitions(), found.parcel(), found.ends(), coverageOf(found));
@@ -132,6 +134,8 @@ public final class TopicReader implements ParcelInput {
 
     private void read(Tenure held, Checkpoint from, ParcelWriter writer, Feed feed)
             throws IOException, ExecutionException, InterruptedException {
+        writer.followMoved(movedUntil);
+        movedUntil = writer.movedUntil();
         var saved = new TreeMap<>(from.partitions());
         if (from.parcel() instanceof Parcel.Label label && !from.ends().isEmpty()) {
             var starts = new TreeMap<>(saved);
@@ -167,7 +171,7 @@ public final class TopicReader implements ParcelInput {
             Map<Integer, Place> ends,
             Tenure.Coverage coverage)
             throws IOException {
-        held.commit(state, saved, parcel, ends, coverage);
+        held.commit(state, saved, parcel, ends, coverage, movedUntil);
         title = held.title();
     }
 

@@ -61,12 +61,17 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     private long syncedBytes;
     private volatile boolean hasUnsyncedRoutes;
 
-    /** The caller must be the file's only user. */
-    public RouteLog(Path file, LongSupplier nanoTime) throws IOException {
+    /**
+     * The caller must be the file's only user.
+     *
+     * @param ofRelease07 the time to give the routes that it logged with none, or a negative one
+     */
+    public RouteLog(Path file, long ofRelease07, LongSupplier nanoTime) throws IOException {
         this.file = file;
         following = Path.of(file + ".following");
         this.nanoTime = nanoTime;
-        if (Files.exists(file)) CheckedEntries.read(file, entry -> apply(new WireReader(entry)));
+        if (Files.exists(file))
+            CheckedEntries.read(file, entry -> apply(new WireReader(entry), ofRelease07 < 0 ? UNTIMED : ofRelease07));
         raw = rewrite();
         out = new BufferedOutputStream(raw);
     }
@@ -220,7 +225,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         bytes += CheckedEntries.write(entry, to);
     }
 
-    private void apply(WireReader in) {
+    private void apply(WireReader in, long ofRelease07) {
         Entry entry = in.oneOf(Entry.values());
         if (entry == Entry.PEER) {
             table.number(in.text());
@@ -236,7 +241,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
             return;
         }
         for (int session : BitSet.valueOf(in.bytes()).stream().toArray())
-            if (entry == Entry.ANNOUNCED_UNTIMED) table.add(table.peers.get(session), route, UNTIMED);
+            if (entry == Entry.ANNOUNCED_UNTIMED) table.add(table.peers.get(session), route, ofRelease07);
             else table.remove(table.peers.get(session), route, UNTIMED);
     }
 }

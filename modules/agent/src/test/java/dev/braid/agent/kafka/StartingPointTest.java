@@ -39,7 +39,7 @@ class StartingPointTest {
     }
 
     private static Checkpoint checkpoint(String cluster, String topicId, String reader, long offset) {
-        var note = new Checkpoint.Note(offset, 1, cluster, "ams", "a", 0, null);
+        var note = new Checkpoint.Note(offset, 1, cluster, "ams", "a", 0, 0, null);
         return new Checkpoint(topicId, reader, "READING", note, Map.of(0, new Place(offset, 0, null)), Map.of());
     }
 
@@ -102,7 +102,7 @@ class StartingPointTest {
     }
 
     private static Checkpoint inEpoch(long epoch, String reader, long offset) {
-        var note = new Checkpoint.Note(offset, epoch, "here", "ams", "a", 0, null);
+        var note = new Checkpoint.Note(offset, epoch, "here", "ams", "a", 0, 0, null);
         return new Checkpoint("id", reader, "READING", note, Map.of(0, new Place(offset, 0, null)), Map.of());
     }
 
@@ -116,6 +116,16 @@ class StartingPointTest {
         for (Checkpoint later : List.of(inEpoch(6, "r", 1), inEpoch(6, "heir", 1), inEpoch(5, "heir", 1)))
             assertThat(Checkpoint.of(Map.of(0, committed(later))).replaces(5, "r"))
                     .isTrue();
+    }
+
+    @Test
+    void theGroupSaysWhereRelease07Ended() throws IOException {
+        var ofRelease07 = new OffsetAndMetadata(7, """
+                braid STOPPED r 0 id {"note":{"number":3,"cluster":"here","site":"ams","source":"a","coveredUntil":9000,"parcel":null}}""");
+        assertThat(start(Map.of(0, ofRelease07)).checkpoint().movedUntil()).isEqualTo(9000);
+        var note = new Checkpoint.Note(4, 1, "here", "ams", "a", 20_000, 9000, null);
+        var later = new Checkpoint("id", "r", "READING", note, Map.of(0, new Place(8, 0, null)), Map.of());
+        assertThat(start(Map.of(0, committed(later))).checkpoint().movedUntil()).isEqualTo(9000);
     }
 
     @Test
