@@ -321,8 +321,9 @@ final class Diagnosis {
     private void lateSeals(Trio trio) {
         if (isUnreachable(state.topology().site(trio.site()))) return;
         List<NodeId> away = trio.members().stream().filter(this::isAway).toList();
-        List<String> waiting = queriesCounting(trio::equals);
         long behind = Lag.sealsBehind(view, trio).orElse(0);
+        if (away.size() < 2 && behind < STALE_WINDOWS) return;
+        List<String> waiting = queriesCounting(trio::equals);
         if (away.size() >= 2)
             add(
                     "trio-down",
@@ -331,7 +332,7 @@ final class Diagnosis {
                     "Its batches are refused" + andWaiting(waiting),
                     "Start them again, or run `braid site suspend " + trio.site() + "`",
                     waiting);
-        else if (behind >= STALE_WINDOWS)
+        else
             add(
                     "site-late",
                     trio.site() + " has " + behind + " windows that it has not sealed",

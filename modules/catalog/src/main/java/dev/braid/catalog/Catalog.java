@@ -7,6 +7,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -176,9 +177,14 @@ public record Catalog(
 
     /** Whether an operator has said that a suspended site is gone for good. */
     public boolean isRetired(String site) {
-        return inputs.stream()
-                .anyMatch(feed ->
-                        feed.removed() && topology.trio(feed.trio()).site().equals(site));
+        return retiredSites().contains(site);
+    }
+
+    Set<String> retiredSites() {
+        var sites = new HashSet<String>();
+        for (TrioInput feed : inputs)
+            if (feed.removed()) sites.add(topology.trio(feed.trio()).site());
+        return sites;
     }
 
     public @Nullable Quarantine quarantineOf(NodeId node) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -165,10 +166,11 @@ public final class Inputs {
     }
 
     private List<Trio> inService(Stream<String> trios) {
+        Set<String> retired = catalog.retiredSites();
         return trios.filter(name ->
                         !name.equals(Topology.TABLES) || catalog.topology().tableTrio() != null)
                 .map(catalog.topology()::trio)
-                .filter(trio -> trio.name().equals(Topology.TABLES) || !catalog.isRetired(trio.site()))
+                .filter(trio -> trio.name().equals(Topology.TABLES) || !retired.contains(trio.site()))
                 .toList();
     }
 }

@@ -5,6 +5,7 @@ import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -313,9 +314,13 @@ public record Query(
     /** With every trio that its timeline may come to count. */
     public Query widest() {
         if (timeline.absences().isEmpty()) return this;
-        var all = new LinkedHashSet<>(trios);
-        for (Timeline.Absence absence : timeline.absences()) all.addAll(absence.trios());
-        return changed(copy -> copy.trios = all.stream().sorted().toList());
+        var all = new ArrayList<>(trios);
+        for (Timeline.Absence absence : timeline.absences())
+            for (String trio : absence.trios()) {
+                int place = Collections.binarySearch(all, trio);
+                if (place < 0) all.add(-place - 1, trio);
+            }
+        return changed(copy -> copy.trios = List.copyOf(all));
     }
 
     /** Each stretch of windows with the same sites, as if it were a version of its own. Those that have been folded away are left out. */
@@ -447,8 +452,12 @@ public record Query(
             leftOutSites =
                     absences.stream().map(Timeline.Absence::site).sorted().toList();
             if (absences.isEmpty()) return;
-            var counted = new LinkedHashSet<>(trios);
-            for (Timeline.Absence absence : absences) absence.trios().forEach(counted::remove);
+            var counted = new ArrayList<>(trios);
+            for (Timeline.Absence absence : absences)
+                for (String trio : absence.trios()) {
+                    int place = Collections.binarySearch(counted, trio);
+                    if (place >= 0) counted.remove(place);
+                }
             trios = List.copyOf(counted);
         }
 

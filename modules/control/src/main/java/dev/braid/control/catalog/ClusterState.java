@@ -99,18 +99,18 @@ public record ClusterState(
 
     /** The versions that still have replicas, or should have. */
     public List<Query> running() {
+        return catalog.queries().stream().filter(this::runs).toList();
+    }
 
-        return catalog.queries().stream()
-                .filter(query -> query.isOpen()
-                        || !catalog.placement().ofQuery(query.id()).isEmpty())
-                .toList();
+    private boolean runs(Query query) {
+        return query.isOpen() || !catalog.placement().ofQuery(query.id()).isEmpty();
     }
 
     /** The running versions that follow each other without a gap or a stop up to the newest, oldest first. */
     public List<Query> chain(String name) {
         var chain = new ArrayList<Query>();
-        for (Query query : running().reversed()) {
-            if (!query.name().equals(name)) continue;
+        for (Query query : catalog.queries().reversed()) {
+            if (!query.name().equals(name) || !runs(query)) continue;
             if (query.stoppedBecause() != null) break;
             if (!chain.isEmpty() && chain.getFirst().firstWindow() != query.endWindow()) break;
             chain.addFirst(query);

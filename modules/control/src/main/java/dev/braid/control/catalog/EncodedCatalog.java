@@ -27,6 +27,10 @@ public final class EncodedCatalog {
         @Nullable
         Object decoded;
 
+        /** The last value that was found to have these bytes. Not all sections decode to what they were made of. */
+        @Nullable
+        Object source;
+
         Section(long changedAt, byte[] bytes) {
             this.changedAt = changedAt;
             this.bytes = bytes;
@@ -166,9 +170,11 @@ public final class EncodedCatalog {
     }
 
     private static Section sectionOf(Object value, long version, @Nullable Section old) {
-        if (old != null && value.equals(old.decoded)) return old;
+        if (old != null && (value.equals(old.decoded) || value.equals(old.source))) return old;
         byte[] bytes = Smile.write(value);
-        return old != null && Arrays.equals(old.bytes, bytes) ? old : new Section(version, bytes);
+        if (old == null || !Arrays.equals(old.bytes, bytes)) return new Section(version, bytes);
+        old.source = value;
+        return old;
     }
 
     @SuppressWarnings("unchecked") // A section's name fixes its decoder.
