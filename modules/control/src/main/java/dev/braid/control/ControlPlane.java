@@ -105,11 +105,11 @@ public final class ControlPlane implements Control {
         var channel = new ControlChannel(loop, self, messenger, store, this::isVouchedFor);
         startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
         var distributor = new CatalogDistributor(loop, channel, store);
-        view = new ClusterView(loop, channel, store);
         catalogAcceptor = new CatalogAcceptor(platform, channel, store, this::founders);
         var proposer = new CatalogProposer(
                 loop, channel, store, catalogAcceptor, changes -> distributor.publish(changes, this::mayListen));
         election = new PlacerElection(loop, channel, store, catalogAcceptor, proposer);
+        view = new ClusterView(loop, channel, store, election::silenceOf);
         bootstrap = new Bootstrap(
                 loop,
                 channel,

@@ -65,6 +65,10 @@ public final class CatalogAcceptor {
     private long mergedAtVersion;
     private boolean remembersAll;
     private @Nullable VersionPoll survey;
+
+    /** A request for a promise that has overtaken the version before it, which may be on its way to the disk. */
+    private ControlChannel.@Nullable Message early;
+
     private final ArrayDeque<Long> writesBeganNanos = new ArrayDeque<>();
     private long unwritableUntilNanos;
 
@@ -91,9 +95,7 @@ public final class CatalogAcceptor {
         remembersAll = hasMemory && platform.host().releases().inherited().contains(PART);
         channel.on(MessageKind.MERGE_REQUEST, this::share);
         channel.on(MessageKind.MERGE_REPLY, this::merge);
-        channel.on(
-                MessageKind.PREPARE,
-                received -> promise(received.version() + 1, Ballot.read(received.body()), answerTo(received)));
+        channel.on(MessageKind.PREPARE, this::prepare);
         channel.on(MessageKind.ACCEPT, received -> {
             Ballot ballot = Ballot.read(received.body());
             if (received.version() == store.version()
@@ -101,6 +103,9 @@ public final class CatalogAcceptor {
                 accept(received.version() + 1, ballot, value, answerTo(received));
         });
         store.watch(this::tick);
+        store.watch(() -> {
+            if (early instanceof ControlChannel.Message request) prepare(request);
+        });
     }
 
     public List<NodeId> members() {
@@ -175,6 +180,11 @@ public final class CatalogAcceptor {
 
     void accept(long forSlot, Ballot ballot, byte[] value, Consumer<Acceptor<byte[]>> synced) {
         if (forSlot == store.version() + 1 && canVote()) store(current().accept(ballot, value), synced);
+    }
+
+    private void prepare(ControlChannel.Message request) {
+        early = request.version() > store.version() ? request : null;
+        if (early == null) promise(request.version() + 1, Ballot.read(request.body()), answerTo(request));
     }
 
     private Consumer<Acceptor<byte[]>> answerTo(ControlChannel.Message request) {

@@ -54,7 +54,9 @@ public final class CatalogDistributor {
         if (encoded == null) return;
         ClusterState state = encoded.state();
         boolean isAwaited = leavesASiteOut(state)
-                || (store.incoming() instanceof EncodedCatalog last && leavesASiteOut(last.state()));
+                || (store.incoming() instanceof EncodedCatalog last
+                        && (leavesASiteOut(last.state())
+                                || !last.state().placer().equals(state.placer())));
         store.offer(encoded);
         List<NodeId> members = state.catalog().members();
         var sites = new ArrayList<>(state.topology().sites());
@@ -76,7 +78,7 @@ public final class CatalogDistributor {
         return state.handovers().stream().anyMatch(Handover::leavesOutAtOnce);
     }
 
-    /** The tree's links have mostly been idle, and need a handshake at each level. Those to the groups' heads carry the reports. */
+    /** The tree's links have mostly been idle, and need a handshake at each level. Those to the groups' heads carry the reports, or are about to. */
     private void pushToHeads(byte[] changes, List<Site> sites, Predicate<NodeId> listens) {
         for (Site site : sites)
             for (List<NodeId> group : ReportGroups.of(site)) {

@@ -25,6 +25,9 @@ public final class CatalogProposer {
     /** Long enough for the others to miss a placer, and for the second in line to take over. */
     private static final long STEP_DOWN_NANOS = Seconds.nanos(8);
 
+    /** What a ballot that was prepared ahead must have left, to be of use. */
+    private static final long USEFUL_NANOS = CatalogAcceptor.BALLOT_NANOS / 2;
+
     private static final long MOST_TRANSFER_NANOS = Seconds.nanos(15);
 
     /** What became of a proposal. */
@@ -42,6 +45,7 @@ public final class CatalogProposer {
     private final CatalogAcceptor catalogAcceptor;
     private final Consumer<byte[]> publish;
     private @Nullable Attempt attempt;
+    private @Nullable Round round;
     private int unansweredInARow;
     private long endedNanos;
 
@@ -57,13 +61,14 @@ public final class CatalogProposer {
         this.catalogAcceptor = catalogAcceptor;
         this.publish = publish;
         channel.on(MessageKind.VOTE, received -> {
-            if (attempt != null
-                    && received.body().varint() == attempt.slot
-                    && attempt.members.contains(received.from())
+            if (round != null
+                    && received.body().varint() == round.slot
+                    && round.members.contains(received.from())
                     && catalogAcceptor.values.readVote(received) instanceof Acceptor<byte[]> vote)
-                attempt.hear(received.from(), vote);
+                round.hear(received.from(), vote);
         });
         store.watch(() -> {
+            round = null;
             if (attempt != null) attempt.end();
         });
     }
@@ -81,24 +86,94 @@ public final class CatalogProposer {
     public void propose(EncodedCatalog next, Consumer<Outcome> done) {
         if (attempt != null) throw new IllegalStateException("a proposal is under way");
         attempt = new Attempt(next.stepFrom(store.encoded()), done);
-        attempt.begin();
+        loop.schedule(RESEND_NANOS, attempt::retry);
+        if (round != null && round.isUseful()) round.proceed();
+        else prepare();
+    }
+
+    /** Gathers promises for the next version before its changes are known, so that a proposal in the next moments takes one round trip. */
+    public void prepareAhead() {
+        if (attempt == null && (round == null || !round.isUseful())) prepare();
+    }
+
+    private void prepare() {
+        var fresh = new Round(round == null ? Ballot.NONE : round.proposal.highestSeen());
+        round = fresh;
+        catalogAcceptor.promise(fresh.slot, fresh.proposal.ballot(), own -> fresh.ask(own, MessageKind.PREPARE));
+    }
+
+    /** One ballot. It counts only while it is the newest. */
+    private final class Round {
+        final long slot = store.version() + 1;
+        final List<NodeId> members = catalogAcceptor.members();
+        final long expiresNanos = loop.nanos() + CatalogAcceptor.BALLOT_NANOS;
+        final Proposal<NodeId, byte[]> proposal;
+
+        /** What the others are being asked; null until this node has synced its own answer to it. */
+        @Nullable
+        WireWriter request;
+
+        Round(Ballot above) {
+            proposal = new Proposal<>(
+                    above.max(catalogAcceptor.current().promised()).next(loop.random()),
+                    channel.self(),
+                    members.size());
+        }
+
+        boolean isUseful() {
+            return expiresNanos - loop.nanos() >= USEFUL_NANOS
+                    && !proposal.outbid()
+                    && proposal.ballot().equals(catalogAcceptor.current().promised());
+        }
+
+        boolean hasExpired() {
+            return loop.nanos() - expiresNanos >= 0;
+        }
+
+        void ask(Acceptor<byte[]> own, MessageKind kind) {
+            if (!equals(round)) return;
+            byte[] value = proposal.value();
+            if (own.promised().equals(proposal.ballot())) {
+                request = channel.start(kind);
+                proposal.ballot().write(request);
+                if (value != null) catalogAcceptor.values.write(request, value);
+                send();
+            }
+            hear(channel.self(), own);
+        }
+
+        void send() {
+            if (request != null)
+                for (NodeId member : members) if (!member.equals(channel.self())) channel.send(member, request);
+        }
+
+        void hear(NodeId member, Acceptor<byte[]> state) {
+            if (hasExpired()) return;
+            proposal.hear(member, state);
+            proceed();
+        }
+
+        void proceed() {
+            if (!(attempt instanceof Attempt wanted) || wanted.decided) return;
+            byte[] value = proposal.value();
+            if (value != null && proposal.chosen()) {
+                wanted.decided = true;
+                publish.accept(value);
+            } else if (value == null && proposal.promised()) {
+                request = null;
+                catalogAcceptor.accept(
+                        slot, proposal.ballot(), proposal.pick(() -> wanted.wish), own -> ask(own, MessageKind.ACCEPT));
+            }
+        }
     }
 
     private final class Attempt {
         final @Nullable EncodedCatalog base = store.encoded();
         final long slot = store.version() + 1;
-        final List<NodeId> members = catalogAcceptor.members();
         final byte[] wish;
         final Consumer<Outcome> done;
         final long giveUpNanos;
-        Proposal<NodeId, byte[]> proposal = fresh(Ballot.NONE);
-        long expiresNanos;
         boolean decided;
-        boolean over;
-
-        /** What the others are being asked; null until this node has synced its own answer to it. */
-        @Nullable
-        WireWriter request;
 
         Attempt(byte[] wish, Consumer<Outcome> done) {
             this.wish = wish;
@@ -108,72 +183,19 @@ public final class CatalogProposer {
                     + Math.min(ResendGuard.nanosFor(wish.length), MOST_TRANSFER_NANOS);
         }
 
-        void begin() {
-            prepare();
-            loop.schedule(RESEND_NANOS, this::retry);
-        }
-
-        private Proposal<NodeId, byte[]> fresh(Ballot above) {
-            return new Proposal<>(
-                    above.max(catalogAcceptor.current().promised()).next(loop.random()),
-                    channel.self(),
-                    members.size());
-        }
-
-        private void prepare() {
-            Ballot ballot = proposal.ballot();
-            expiresNanos = loop.nanos() + CatalogAcceptor.BALLOT_NANOS;
-            request = null;
-            catalogAcceptor.promise(slot, ballot, own -> ask(ballot, own, MessageKind.PREPARE));
-        }
-
-        private void ask(Ballot ballot, Acceptor<byte[]> own, MessageKind kind) {
-            if (over || !ballot.equals(proposal.ballot())) return;
-            byte[] value = proposal.value();
-            if (own.promised().equals(ballot)) {
-                request = channel.start(kind);
-                ballot.write(request);
-                if (value != null) catalogAcceptor.values.write(request, value);
-                send();
-            }
-            hear(channel.self(), own);
-        }
-
-        private void send() {
-            if (request != null)
-                for (NodeId member : members) if (!member.equals(channel.self())) channel.send(member, request);
-        }
-
-        void hear(NodeId member, Acceptor<byte[]> state) {
-            if (over || decided || loop.nanos() - expiresNanos >= 0) return;
-            proposal.hear(member, state);
-            Ballot ballot = proposal.ballot();
-            byte[] value = proposal.value();
-            if (value != null && proposal.chosen()) {
-                decided = true;
-                publish.accept(value);
-            } else if (value == null && proposal.promised()) {
-                request = null;
-                catalogAcceptor.accept(
-                        slot, ballot, proposal.pick(() -> wish), own -> ask(ballot, own, MessageKind.ACCEPT));
-            }
-        }
-
-        private void retry() {
-            if (over || decided) return;
+        void retry() {
+            if (!equals(attempt) || decided) return;
             if (loop.nanos() - giveUpNanos >= 0) {
                 end();
                 return;
             }
-            if (proposal.outbid() || loop.nanos() - expiresNanos >= 0) {
-                proposal = fresh(proposal.highestSeen());
-                prepare();
-            } else send();
+            if (round == null || round.proposal.outbid() || round.hasExpired()) prepare();
+            else round.send();
             loop.schedule(RESEND_NANOS + loop.random().nextLong(RESEND_NANOS / 2), this::retry);
         }
 
         void end() {
-            over = true;
+            round = null;
             attempt = null;
             EncodedCatalog now = store.encoded();
             unansweredInARow = store.version() < slot ? unansweredInARow + 1 : 0;

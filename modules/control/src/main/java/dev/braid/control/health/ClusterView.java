@@ -7,7 +7,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
@@ -17,6 +16,7 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.messaging.SiteWatch;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Loop;
@@ -36,6 +36,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +47,6 @@ public final class ClusterView {
     private static final long UNREACHABLE_NANOS = Seconds.nanos(3);
     /** A trio that is further ahead of the rest has wrong clocks, which must not put off every change. */
     private static final long LONGEST_DELAY_MILLIS = 30_000;
-
-    /** A quiet site is asked this many times, this far apart, before it is missed. */
-    private static final int POLLS = 4;
-
-    private static final long POLL_NANOS = Seconds.nanos(0.2);
 
     private static final int KEPT_DIGESTS = 32;
     private static final int KEPT_ORIGINS = 3;
@@ -87,11 +83,12 @@ public final class ClusterView {
     private final Map<NodeId, Seen> nodes = new LinkedHashMap<>();
     private final Map<ReplicaId, NavigableMap<Long, Digest>> digests = new HashMap<>();
     private LinkHistory links = new LinkHistory();
-    private final Map<String, Integer> unansweredPolls = new HashMap<>();
+    private final Map<String, SiteWatch> watches = new HashMap<>();
+    private final ToLongFunction<String> silenceBeforeTerm;
+    private Runnable doubtListener = () -> {};
     private Runnable listener = () -> {};
     private Runnable lossListener = () -> {};
     private long patienceNanos = Long.MAX_VALUE;
-    private boolean isListening;
     private boolean watching;
     private @Nullable NodeId formerPlacer;
     private boolean wasPaused;
@@ -101,10 +98,16 @@ public final class ClusterView {
     /** Empty if a report has come since it was reckoned. */
     private OptionalLong foremostOriginMillis = OptionalLong.empty();
 
+    /** Null if a report has come since it was gathered. */
+    private @Nullable Progress progress;
+
     private boolean timeIsAgreed;
     private int polls;
 
-    public ClusterView(Loop loop, ControlChannel channel, CatalogStore store) {
+    /** @param silenceBeforeTerm for how many nanoseconds the election that this node has won has missed a site, or 0 */
+    public ClusterView(
+            Loop loop, ControlChannel channel, CatalogStore store, ToLongFunction<String> silenceBeforeTerm) {
+        this.silenceBeforeTerm = silenceBeforeTerm;
         this.loop = loop;
         this.channel = channel;
         this.store = store;
@@ -112,6 +115,7 @@ public final class ClusterView {
             if (store.encoded() == null || !store.state().placer().equals(channel.self())) return;
             watch();
             for (Liveness liveness : received.body().list(Liveness::read)) note(liveness, received.from());
+            if (!timeIsAgreed) reckonTime();
             listener.run();
         });
         store.watch(this::follow);
@@ -119,6 +123,11 @@ public final class ClusterView {
 
     public void onReport(Runnable listener) {
         this.listener = listener;
+    }
+
+    /** Calls back when a site that queries would leave out has gone quiet. */
+    public void onDoubt(Runnable listener) {
+        doubtListener = listener;
     }
 
     /** Calls back when a whole site is missed sooner than its nodes would be. */
@@ -136,30 +145,35 @@ public final class ClusterView {
                     channel.send(group.get(polls % group.size()), MessageKind.POLL);
         reckonTime();
         countFormerPlacersSilence();
-        if (!isListening) listenForLosses();
     }
 
-    /** Some queries wait less long for a site than it takes to miss a node. Counting polls keeps a pause of this node's own from passing for silence. */
-    private void listenForLosses() {
-        isListening = watching && patienceNanos < 2 * periodNanos + UNREACHABLE_NANOS;
-        if (!isListening) return;
-        loop.schedule(POLL_NANOS, this::listenForLosses);
-        for (Site site : store.state().topology().sites()) {
-            List<Seen> all = site.nodes().stream()
-                    .map(node -> Objects.requireNonNull(nodes.get(node.id())))
-                    .toList();
-            long quietNanos = loop.nanos()
-                    - all.stream().mapToLong(seen -> seen.mentionedNanos).max().orElse(0);
-            if (quietNanos < patienceNanos - POLLS * POLL_NANOS
-                    || !site.nodes().stream().anyMatch(node -> isUp(node.id()))) unansweredPolls.remove(site.name());
-            else if (unansweredPolls.merge(site.name(), 1, Integer::sum) <= POLLS || quietNanos < patienceNanos)
-                for (Node node : site.nodes().subList(0, Math.min(all.size(), Trios.SIZE)))
-                    channel.send(node.id(), MessageKind.POLL);
-            else {
-                all.forEach(seen -> seen.isMissed = true);
-                lossListener.run();
-            }
-        }
+    /** Some queries wait less long for a site than it takes to miss a node. */
+    private void listenFor(String site, long silentNanos) {
+        if (patienceNanos >= 2 * periodNanos + UNREACHABLE_NANOS) return;
+        watches.computeIfAbsent(site, _ -> new SiteWatch(loop, patienceNanos, () -> askAfter(site), () -> miss(site)))
+                .heard(silentNanos);
+    }
+
+    private void askAfter(String name) {
+        if (!(store.state().topology().findSite(name) instanceof Site site)) return;
+        SiteWatch.ask(channel, site, MessageKind.POLL);
+        doubtListener.run();
+    }
+
+    private void miss(String name) {
+        if (!(store.state().topology().findSite(name) instanceof Site site)) return;
+        for (Node node : site.nodes()) if (nodes.get(node.id()) instanceof Seen seen) seen.isMissed = true;
+        lossListener.run();
+    }
+
+    private void stopListening() {
+        watches.values().forEach(SiteWatch::stop);
+        watches.clear();
+    }
+
+    /** For how long a whole site has left questions unanswered, this term and its election together. It is 0 unless the site is missed, and proves nothing. */
+    public long missedNanos(String site) {
+        return watches.get(site) instanceof SiteWatch watch ? watch.missedNanos() : 0;
     }
 
     /** Whether none of a site's nodes can be heard, and they have had the time. */
@@ -221,6 +235,7 @@ public final class ClusterView {
     /** Gives everyone time again, after this node has been paused or out of touch. */
     public void restartPatience() {
         wasPaused = true;
+        stopListening();
         sinceNanos = loop.nanos();
         for (Seen seen : nodes.values()) {
             seen.mentionedNanos = sinceNanos;
@@ -317,11 +332,14 @@ public final class ClusterView {
                 : Math.min(loop.nanos() - seen.upSinceNanos, seen.report.upMillis() * 1_000_000 + reportAgeNanos(node));
     }
 
-    /** Whether every node has reported in this term or been called dead. After a pause, many are called so who merely woke late. */
+    /** Whether every node has reported in this term, or been called dead or missed. After a pause, many are called so who merely woke late. */
     public boolean hasHeardOfAll() {
         return watching
                 && !wasPaused
-                && nodes.keySet().stream().allMatch(node -> report(node) != null || health(node) == Health.DOWN);
+                && nodes.keySet().stream()
+                        .allMatch(node -> report(node) != null
+                                || health(node) == Health.DOWN
+                                || health(node) == Health.UNREACHABLE);
     }
 
     public long watchedNanos() {
@@ -336,6 +354,16 @@ public final class ClusterView {
     public @Nullable NodeReport lastReport(NodeId node) {
         Seen seen = nodes.get(node);
         return seen == null ? null : seen.report;
+    }
+
+    public Progress progress() {
+        if (progress != null) return progress;
+        var gathered = new Progress();
+        nodes.forEach((node, seen) -> {
+            if (seen.report != null) gathered.add(node, seen.report);
+        });
+        progress = gathered;
+        return gathered;
     }
 
     /** How busy it has been over its last few reports, from 0 to 1. */
@@ -457,22 +485,33 @@ public final class ClusterView {
         wasPaused = false;
         sinceNanos = loop.nanos();
         follow();
+        ClusterState state = store.state();
+        for (Site site : state.topology().sites()) {
+            boolean wasAway =
+                    site.nodes().stream().allMatch(node -> state.catalog().quarantineOf(node.id()) != null);
+            long silentNanos = wasAway ? patienceNanos : silenceBeforeTerm.applyAsLong(site.name());
+            if (silentNanos > 0) listenFor(site.name(), silentNanos);
+        }
     }
 
     private void follow() {
         ClusterState state = store.state();
+        progress = null;
         if (!state.placer().equals(channel.self())) {
             formerPlacer = state.placer();
             watching = false;
             originMillis = OptionalLong.empty();
             timeIsAgreed = false;
             nodes.clear();
+            stopListening();
             digests.clear();
             links = new LinkHistory();
         }
         if (!watching) return;
         periodNanos = ReportGroups.periodNanos(state.topology());
-        patienceNanos = ReportGroups.patienceNanos(state.catalog());
+        long patience = ReportGroups.patienceNanos(state.catalog());
+        if (patience != patienceNanos) stopListening();
+        patienceNanos = patience;
         nodes.keySet().removeIf(node -> !state.topology().contains(node));
         for (Node node : state.topology().nodes()) {
             if (nodes.containsKey(node.id())) continue;
@@ -496,6 +535,7 @@ public final class ClusterView {
         boolean wasUp = isUp(liveness.node());
         seen.mentionedNanos = now;
         seen.isMissed = false;
+        listenFor(store.state().topology().node(liveness.node()).site(), 0);
         if (!liveness.alive()) {
             // Another part of a divided group may hear it, or it may report for itself.
             long patience = seen.report != null && liveness.ageMillis() > 10_000
@@ -525,6 +565,7 @@ public final class ClusterView {
     private void absorb(NodeId node, Seen seen, NodeReport report, long thenNanos) {
         seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
+        progress = null;
         seen.reportNanos = thenNanos;
         foremostOriginMillis = OptionalLong.empty();
         seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));

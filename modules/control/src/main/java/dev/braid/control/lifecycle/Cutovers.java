@@ -23,10 +23,8 @@ import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Testimony;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
-import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
-import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +58,43 @@ final class Cutovers {
 
     /** Whether all who count have reported since they heard of the hold. A cut-off site counts only if it is awaited. */
     boolean isConfirmed(ClusterState state, List<Query> chain, Handover handover, Set<String> awaitedSites) {
-        boolean inThePast = handover.urgent() && handover.stoppedBecause() == null;
+        // Sites come and go all day, so a console node that is slow is passed over, as one that is cut off would be.
+        if (handover.purpose() instanceof Handover.Recount
+                && !handover.urgent()
+                && isStarved(state, chain.getLast(), handover)) return true;
+        if (!haveConfirmed(state, chain, handover, awaitedSites, false)) return false;
+        return !handover.urgent()
+                || handover.stoppedBecause() != null
+                || haveConfirmed(state, chain, handover, awaitedSites, true)
+                || (handover.leavesOutAtOnce() && consolesSpeakForThemselves(state, chain));
+    }
+
+    /** What other nodes have passed on only bounds what a console node in doubt may have had. With none in doubt, a slow node elsewhere holds nothing up. */
+    private boolean consolesSpeakForThemselves(ClusterState state, List<Query> chain) {
+        long cut = firstNotGiven(state, chain, 0, false);
+        // A trio with a member in quarantine proves something only by its mates' fresh reports.
+        Predicate<NodeId> isFree = node -> state.catalog().quarantineOf(node) == null;
+        return inDoubt(state, endingAfter(chain, cut), cut).stream().noneMatch(node -> hasConsoles(state, node))
+                && chain.stream()
+                        .allMatch(version -> state.triosOf(version).stream()
+                                .anyMatch(trio -> trio.members().stream().allMatch(isFree)));
+    }
+
+    /** @param everyone or else only the console nodes and the final replicas' */
+    private boolean haveConfirmed(
+            ClusterState state, List<Query> chain, Handover handover, Set<String> awaitedSites, boolean everyone) {
+        Set<NodeId> finalNodes = chain.stream()
+                .flatMap(query -> state.replicasOf(query.finalPartition()).stream())
+                .map(Replica::node)
+                .collect(Collectors.toSet());
         boolean consolesUntold = false;
         for (Node node : state.topology().nodes()) {
-            Site site = state.topology().siteOf(node.id());
+            Site site = state.topology().site(node.site());
             Health health = view.health(node.id());
             boolean cutOff = health == Health.UNREACHABLE && !awaitedSites.contains(site.name());
             boolean counts = site.consoles()
                     ? health != Health.DOWN && !cutOff
-                    : health == Health.UP && (inThePast || runsFinalStage(state, chain, node.id()));
+                    : health == Health.UP && (everyone || finalNodes.contains(node.id()));
             if (counts && !hasHeard(node.id(), handover)) return false;
             consolesUntold |= site.consoles() && (cutOff || health == Health.DOWN);
         }
@@ -156,12 +183,12 @@ final class Cutovers {
      * finishes no more.
      */
     long firstNotGiven(ClusterState state, List<Query> chain, long earliest, boolean broken) {
-        return firstNotGiven(state, chain, earliest, broken, givenBefore(state, chain));
+        return firstNotGiven(state, chain, earliest, broken, givenBefore(chain));
     }
 
     /** The first window, from {@code earliest} on, that no version has reached. This needs no trust in any one's progress. */
     long firstNotReached(ClusterState state, List<Query> chain, long earliest) {
-        Map<Partition, Long> given = givenBefore(state, chain);
+        Map<Partition, Long> given = givenBefore(chain);
         long end = earliest;
         for (Query query : chain) {
             long reached = reached(state, query, false, given);
@@ -176,18 +203,12 @@ final class Cutovers {
      */
     @Nullable
     String doubt(ClusterState state, List<Query> chain, long end, boolean byTestimony) {
-        List<Query> ending =
-                chain.stream().filter(query -> query.endWindow() > end).toList();
-        Predicate<NodeId> isShutOut = ending.isEmpty() ? _ -> true : shutOut(state, ending.getFirst(), end);
-        List<Node> inDoubt = state.topology().nodes().stream()
-                .filter(node -> (view.report(node.id()) == null || isInDoubt(node.id(), end + leastLateness(ending)))
-                        && !isShutOut.test(node.id()))
-                .toList();
-        if (inDoubt.stream()
-                .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
+        List<Query> ending = endingAfter(chain, end);
+        List<Node> inDoubt = inDoubt(state, ending, end);
+        if (inDoubt.stream().noneMatch(node -> hasConsoles(state, node))) return null;
         if (areHarmless(state, ending, inDoubt)) return null;
         var unvouched = new ArrayList<Node>();
-        Map<Partition, Long> mayHaveGiven = givenBefore(state, chain);
+        Map<Partition, Long> mayHaveGiven = givenBefore(chain);
         for (Node node : inDoubt) {
             List<Testimony> testimonies = byTestimony ? testimonies(state, ending, node.id(), end) : List.of();
             if (testimonies.isEmpty()) unvouched.add(node);
@@ -205,6 +226,24 @@ final class Cutovers {
                 + ", which are silent or have restarted since";
     }
 
+    private static List<Query> endingAfter(List<Query> chain, long end) {
+        return chain.stream().filter(query -> query.endWindow() > end).toList();
+    }
+
+    private List<Node> inDoubt(ClusterState state, List<Query> ending, long end) {
+        if (ending.isEmpty()) return List.of();
+        Predicate<NodeId> isShutOut = shutOut(state, ending.getFirst(), end);
+        long gathered = end + leastLateness(ending);
+        return state.topology().nodes().stream()
+                .filter(node -> (view.report(node.id()) == null || isInDoubt(node.id(), gathered))
+                        && !isShutOut.test(node.id()))
+                .toList();
+    }
+
+    private static boolean hasConsoles(ClusterState state, Node node) {
+        return state.topology().site(node.site()).consoles();
+    }
+
     private long firstNotGiven(
             ClusterState state, List<Query> chain, long earliest, boolean broken, Map<Partition, Long> given) {
         long end = earliest;
@@ -219,11 +258,9 @@ final class Cutovers {
     /** The first window of a version that no console node can have, or its end. */
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
         long finished = finishedBefore(state, given, query, query.finalStage(), ""), reached = 0;
-        for (Node node : state.topology().nodes()) {
-            NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
-            Results.Standing standing = report == null ? null : report.standing(query.id());
-            if (standing != null) reached = Math.max(reached, standing.nextWindow());
-        }
+        for (var standing : view.progress().standingsOf(query.id()))
+            if (standing.what().nextWindow() > reached && view.health(standing.node()) != Health.UNREACHABLE)
+                reached = standing.what().nextWindow();
         // A failed replica gives no more, not even what it had finished, and it counts the window that failed. So only
         // a
         // rerun can give what the consoles lack, unless they have lost so much that none could begin there.
@@ -251,16 +288,12 @@ final class Cutovers {
     }
 
     /** How far the foremost replica of each of a chain's partitions has come, among the nodes that are up. */
-    private Map<Partition, Long> givenBefore(ClusterState state, List<Query> chain) {
+    private Map<Partition, Long> givenBefore(List<Query> chain) {
         var given = new HashMap<Partition, Long>();
-        for (Node node : state.topology().nodes()) {
-            NodeReport report = view.report(node.id());
-            if (report == null) continue;
-            for (Replicas.Report replica : report.replicas())
-                for (Query query : chain)
-                    if (query.id() == replica.partition().query())
-                        given.merge(replica.partition(), replica.nextWindow(), Math::max);
-        }
+        for (Query query : chain)
+            for (var replica : view.progress().replicasOf(query.id()))
+                if (view.isUp(replica.node()))
+                    given.merge(replica.what().partition(), replica.what().nextWindow(), Math::max);
         return given;
     }
 
@@ -316,9 +349,10 @@ final class Cutovers {
         Catalog catalog = state.catalog();
         long gathered = window + version.plan().latenessWindows();
         Predicate<NodeId> isFree = node -> catalog.quarantineOf(node) == null;
-        if (state.inputsOf(version).trios().stream()
-                .noneMatch(trio -> isMostOf(trio, isFree)
-                        && trio.members().stream().allMatch(isFree.or(member -> !isInDoubt(member, gathered)))))
+        if (catalog.quarantines().isEmpty()
+                || state.inputsOf(version).trios().stream()
+                        .noneMatch(trio -> isMostOf(trio, isFree)
+                                && trio.members().stream().allMatch(isFree.or(member -> !isInDoubt(member, gathered)))))
             return _ -> false;
         long input = IntStream.rangeClosed(0, version.finalStage())
                 .mapToLong(stage -> Horizons.atStage(version, stage, gathered))
@@ -357,11 +391,5 @@ final class Cutovers {
         slices.forEach((range, window) ->
                 upTo.merge(range.end(), Math.min(window, upTo.getOrDefault(range.start(), 0L)), Math::max));
         return upTo.getOrDefault(KeyRange.ALL.end(), 0L);
-    }
-
-    private static boolean runsFinalStage(ClusterState state, List<Query> chain, NodeId node) {
-        for (Replica replica : state.replicasOn(node))
-            for (Query query : chain) if (replica.partition().equals(query.finalPartition())) return true;
-        return false;
     }
 }

@@ -15,6 +15,7 @@ import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -199,10 +200,12 @@ public final class Handovers {
 
     /** Empty unless all can end. A query and its feeds end at one window, if that is planned. */
     private long[] agreedEnds(ClusterState state, List<Handover> group) {
-        long[] ends = group.stream()
-                .flatMapToLong(handover -> judge.agreedEnd(state, handover).stream())
-                .toArray();
-        if (ends.length < group.size()) return new long[0];
+        long[] ends = new long[group.size()];
+        for (int i = 0; i < ends.length; i++) {
+            OptionalLong end = judge.agreedEnd(state, group.get(i));
+            if (end.isEmpty()) return new long[0];
+            ends[i] = end.getAsLong();
+        }
         var planned = new HashMap<String, Long>();
         for (int i = 0; i < ends.length; i++)
             if (!group.get(i).urgent())

@@ -13,7 +13,6 @@ import java.util.Set;
 final class Patience {
     private static final long USUAL_NANOS = Seconds.nanos(3.5);
     private static final long LONGEST_NANOS = 8 * USUAL_NANOS;
-    private static final long FRESH_NANOS = Seconds.nanos(1);
     private static final long PAUSED_NANOS = Seconds.nanos(12);
     private static final long RETRY_NANOS = Seconds.nanos(30);
 
@@ -48,7 +47,7 @@ final class Patience {
     }
 
     boolean isFresh(Handover handover) {
-        return heldNanos(handover) < FRESH_NANOS;
+        return heldNanos(handover) <= USUAL_NANOS;
     }
 
     /** The hold on a paused query costs its consoles nothing, but its caller waits for an answer. */

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
@@ -76,6 +77,28 @@ public final class QuerySites {
                         "changing the sites of " + query.name(),
                         () -> renew(state, draft, query, lagging),
                         draft.faults::add);
+        for (Handover handover : state.handovers())
+            if (handover.leavesOutAtOnce() && handover.purpose() instanceof Handover.Recount recount)
+                widen(state, draft, handover, recount, lagging);
+    }
+
+    /** A site that is lost during a hold goes with the same decision, since the hold and its proof don't depend on who leaves. */
+    private void widen(ClusterState state, Draft draft, Handover held, Handover.Recount recount, Set<String> lagging) {
+        Query query = Objects.requireNonNull(state.newest(held.name()));
+        List<String> further = silentSites(state, query, lagging).stream()
+                .filter(site -> counts(state, query, List.of(site))
+                        && !recount.leaving().contains(site))
+                .toList();
+        if (further.isEmpty()) return;
+        var wider = new Handover.Recount(
+                Stream.concat(recount.leaving().stream(), further.stream())
+                        .sorted()
+                        .toList(),
+                List.of());
+        if (new Recounts(view, state, draft).after(query, wider, judge.cut(state, held.name())) != null)
+            draft.handovers.replaceAll(each -> each.equals(held)
+                    ? new Handover(held.name(), wider, held.earliestEnd(), true, held.sinceVersion())
+                    : each);
     }
 
     /** The open trios that don't keep up. */
@@ -447,6 +470,7 @@ public final class QuerySites {
         if ((isForming(state) && !begun.contains(trio.name())) || Lag.awaitsALease(view, trio)) return 0;
         if (lastSeals.get(trio.name()) instanceof Seal seal)
             silent = Math.min(silent, view.millis() - seal.seenMillis());
+        silent = Math.max(silent, Seconds.toMillis(view.missedNanos(trio.site())));
         if (view.isOutOfReach(state.topology().site(trio.site())))
             silent = Math.max(
                     silent,

@@ -2,6 +2,8 @@ package dev.braid.control.placer;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.PlacerFaults;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Placer {
     private static final long PAUSE_NANOS = Seconds.nanos(2.5);
     private static final long SOON_NANOS = Seconds.nanos(0.1);
+    private static final long PRESSED_NANOS = Seconds.nanos(0.01);
 
     /** Long enough for every group to have been asked and to have answered. */
     private static final long SETTLING_NANOS = Seconds.nanos(2);
@@ -95,6 +98,9 @@ public final class Placer {
                 new Pass("noting lost shares", new LostShares(view)::advance),
                 new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
 
+        /** A site has been missed, and the queries' sites have not been looked at since. */
+        boolean hasLoss;
+
         boolean owesReview;
         long ticksToNextRound;
     }
@@ -130,14 +136,26 @@ public final class Placer {
         this.election = election;
         editor = new CatalogEditor(loop, faults, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
         view.onReport(() -> {
-            if (store.state().hasUnfinishedWork() || Quarantines.haveWork(store.state(), view)) workSoon();
+            if (store.state().hasUnfinishedWork() || isPressed() || Quarantines.haveWork(store.state(), view))
+                workSoon();
         });
+        view.onDoubt(proposer::prepareAhead);
         view.onLoss(() -> {
             if (term == null) return;
-            term.passes.schedule(List.of(term.changingSites));
+            term.hasLoss = true;
             loop.defer(this::work);
         });
-        store.watch(() -> loop.defer(editor::proceed));
+        store.watch(() -> {
+            loop.defer(editor::proceed);
+            if (!store.state().placer().equals(self)) return;
+            if (term == null) loop.defer(this::tick);
+            else if (isPressed()) proposer.prepareAhead();
+        });
+    }
+
+    /** Whether consoles wait for the placer to leave a site out. */
+    private boolean isPressed() {
+        return term != null && (term.hasLoss || term.handovers.isPressing(store.state()));
     }
 
     /** Whether this node is the placer, and knows the cluster well enough to act and answer for it. */
@@ -200,10 +218,22 @@ public final class Placer {
     private void workSoon() {
         if (workingSoon) return;
         workingSoon = true;
-        loop.schedule(SOON_NANOS, () -> {
+        loop.schedule(isPressed() ? PRESSED_NANOS : SOON_NANOS, () -> {
             workingSoon = false;
             work();
         });
+    }
+
+    /** Any other change would cost every node a version first, or the placer its time. */
+    private void leaveOut(Term now, Draft draft) {
+        ClusterState state = store.state();
+        if (now.hasLoss) now.passes.runOnly(now.changingSites, state, draft);
+        now.hasLoss = false;
+        if (!now.handovers.isPressing(state) || draft.needsPlacing(state)) return;
+        state = draft.asChanged(state);
+        now.passes.runOnly(now.endingVersions, state, draft);
+        // Otherwise this takes a version of its own, just as every node is busiest.
+        if (draft.differsFrom(state)) now.passes.runOnly(now.quarantining, draft.asChanged(state), draft);
     }
 
     private void work() {
@@ -212,19 +242,15 @@ public final class Placer {
         now.passes.schedule(now.prompt);
         editor.change(
                 draft -> {
-                    if (now.handovers.isPressing(store.state())) {
-                        now.passes.runOnly(now.endingVersions, store.state(), draft);
-                        // Otherwise this takes a version of its own, just as every node is busiest.
-                        if (draft.differsFrom(store.state()))
-                            now.passes.runOnly(now.quarantining, draft.asChanged(store.state()), draft);
-                    } else now.passes.run(store.state(), draft);
+                    if (isPressed()) leaveOut(now, draft);
+                    else now.passes.run(store.state(), draft);
                     if (!draft.differsFrom(store.state())) return;
                     draft.failureScores.clear();
                     draft.failureScores.addAll(now.fitness.failureScores());
                 },
                 () -> {
                     if (!now.equals(term)) return;
-                    if (!now.passes.areDone()) workSoon();
+                    if (now.hasLoss || !now.passes.areDone()) workSoon();
                     if (!now.owesReview || !editor.isIdle()) return;
                     now.owesReview = false;
                     now.reconciler.review(store.state());
