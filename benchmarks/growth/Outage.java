@@ -19,7 +19,7 @@ public final class Outage {
     private final World world = new World(Long.getLong("seed", 1));
     private final Deliveries deliveries = new Deliveries();
     private final List<Console> consoles = new ArrayList<>();
-    private final SortedMap<Long, List<Long>> heardMillis = new TreeMap<>();
+    private final SortedMap<Long, SequencedMap<Machine, Long>> heardMillis = new TreeMap<>();
     private final Map<Long, String> contents = new HashMap<>();
     private final SimulatedCluster cluster;
 
@@ -54,12 +54,8 @@ public final class Outage {
                 if (site.consoles()) consoles.add(new Console(cluster, site, consoles.size(), query.name(), Windows.of(world.millis()), deliveries));
         }
         run(1000L * Integer.getInteger("settle", 40));
-        for (Machine machine : world.machines())
-            cluster.running(new NodeId(machine.name())).member().control().watch(catalog -> {
-                heardMillis.computeIfAbsent(catalog.version(), _ -> new ArrayList<>()).add(world.millis());
-                var first = catalog.queries().getFirst();
-                contents.putIfAbsent(catalog.version(), (first.holdWindow() == Query.OPEN ? "" : "held, ") + "without " + first.leftOutSites() + ", " + catalog.replicas().size() + " replicas");
-            });
+        world.machines().forEach(this::watch);
+        for (String slow : System.getProperty("slow", "").split(",")) if (!slow.isEmpty()) starve(world.machine(slow));
         if (Boolean.getBoolean("free")) return;
         int slowdown = Integer.getInteger("slowdown", 6);
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -67,9 +63,29 @@ public final class Outage {
         world.machines().forEach(machine -> machine.costs = CpuCosts.MEASURED);
     }
 
-    /** The sites go 2.6 s apart, and the first 0.3 s into a window. */
-    private void lose(String[] losses) throws InterruptedException {
-        run(3000 - world.millis() % 1000 - 700);
+    private void watch(Machine machine) {
+        cluster.running(new NodeId(machine.name())).member().control().watch(catalog -> {
+            heardMillis.computeIfAbsent(catalog.version(), _ -> new LinkedHashMap<>()).putIfAbsent(machine, world.millis());
+            var first = catalog.queries().getFirst();
+            contents.computeIfAbsent(catalog.version(), _ -> (first.holdWindow() == Query.OPEN ? "" : "held, ") + "without " + first.leftOutSites() + ", "
+                    + catalog.replicas().size() + " replicas, from " + machine.name());
+        });
+    }
+
+    /** It stands still for `stall` milliseconds at a time, and runs for a tenth of a second between, as when its host withholds its core. */
+    private void starve(Machine machine) {
+        machine.pause();
+        world.after(Duration.ofMillis(Integer.getInteger("stall", 1200)), () -> {
+            machine.resume();
+            world.after(Duration.ofMillis(100), () -> starve(machine));
+        });
+    }
+
+    /** The sites go 2.6 s apart, and the first `into` milliseconds into a window. */
+    private void lose(String[] named) throws InterruptedException {
+        run(2000 - world.millis() % 1000 + Integer.getInteger("into", 300));
+        String placers = cluster.topology.node(cluster.placers().getFirst()).site();
+        String[] losses = Stream.of(named).map(loss -> loss.replace("placer", placers)).toArray(String[]::new);
         var profile = new Profile(world);
         long start = world.millis();
         Map<Machine, Long> atStart = world.machines().stream().collect(Collectors.toMap(machine -> machine, Machine::chargedNanos));
@@ -84,11 +100,14 @@ public final class Outage {
         for (int calm = 0; calm < 6 && world.millis() < start + 60_000; ) {
             Map<Machine, Long> before = world.machines().stream().collect(Collectors.toMap(machine -> machine, Machine::chargedNanos));
             long bytes = sum(path -> path.bytes), packets = sum(path -> path.packets);
-            run(250);
+            for (int step = 0; step < 10; step++) {
+                run(25);
+                for (Console console : consoles)
+                    if (!sites.contains(console.site.name())) worst = Math.max(worst, world.millis() - Windows.endMillis(console.nextWindow()));
+            }
             ToLongFunction<Machine> nanos = machine -> machine.chargedNanos() - before.get(machine);
             Machine busiest = Collections.max(world.machines(), Comparator.comparingLong(nanos));
             List<String> waiting = consoles.stream().filter(console -> !isLive(console, sites)).map(console -> console.query).distinct().toList();
-            for (Console console : consoles) worst = Math.max(worst, world.millis() - Windows.endMillis(console.nextWindow()));
             if (waiting.isEmpty() && calm++ == 0) System.out.printf("Live after %d ms, and no window took over %d%n", world.millis() - start - 1000, worst);
             System.out.printf(
                     "%6.2f %8d %6.1f %7.1f %10d %6s %3d%%  %d %s%n",
@@ -103,10 +122,11 @@ public final class Outage {
                     waiting.stream().limit(4).toList());
         }
         profile.end();
-        heardMillis.forEach((version, times) -> {
-            if (times.getFirst() > start)
-                System.out.printf("  Version %d, %s: first heard at %d ms, by half at %d, by all at %d%n", version, contents.get(version),
-                        times.getFirst() - start - 1000, times.get(times.size() / 2) - start - 1000, times.getLast() - start - 1000);
+        heardMillis.forEach((version, heard) -> {
+            List<Long> times = heard.values().stream().map(millis -> millis - start - 1000).toList();
+            if (times.getFirst() > -1000)
+                System.out.printf("  Version %d, %s: first heard at %d ms, by half at %d, by nine in ten at %d, and last by %s at %d%n", version, contents.get(version),
+                        times.getFirst(), times.get(times.size() / 2), times.get(times.size() * 9 / 10), heard.lastEntry().getKey().name(), times.getLast());
         });
         if (Boolean.getBoolean("profile")) {
             profile.print("all", world.machines(), 1);
