@@ -87,6 +87,26 @@ The first history needs a sender that packs an answered sample into a new reques
 
 So remote write is a fifth slower. I expected the new hash to be the cost, but it had 3% of a profile's samples. The second check of each row had 17% at first, and finding and storing each series' last samples about 15%.
 
+### Winning it back
+
+A second profile was flat, and mostly showed cache misses: a request's rows are made long before they are packed, each with its own copy of every label. Two changes followed.
+
+- The second check is left out for values that packing checks as a site does. A parcel's map of samples starts at its size, and a series is looked up once to store a sample, not twice.
+- `RecentLabels` knows the last 256 labels of a request by their bytes. Those that series share are decoded and hashed once. More slots would flatter the benchmark, which has only 2,000 targets.
+
+Four warm agents took turns at one cluster, for 8 s each, with `push.py`'s requests. The nodes, the senders and the agent had three cores in all, on a machine whose load was twice its cores.
+
+| Rows a second, and µs of CPU for each | 0.7 | Before | With the first | **With both** |
+| --- | --- | --- | --- | --- |
+| Round 1 | 77,000 (5.6) | 58,000 (7.2) | 56,000 (6.8) | 63,000 (6.2) |
+| Round 2 | 58,000 (6.2) | 58,000 (6.2) | 60,000 (6.7) | 63,000 (6.2) |
+| Round 3 | 70,000 (5.9) | 67,000 (6.6) | 77,000 (5.8) | 79,000 (5.4) |
+| Round 4 | 75,000 (5.3) | 69,000 (6.4) | 86,000 (5.9) | 80,000 (5.6) |
+| Mean | 70,000 (5.7) | 63,000 (6.6) | 70,000 (6.3) | 71,000 (5.8) |
+
+So a row took 16% more CPU than in 0.7, and now takes 2% more. In an earlier run, on a busier machine, the last three rounds gave 6.7, 8.0 and 7.3 µs, which is 19% and 9%.
+The rounds differ by more than either change gains, and the agent's core was never full. The rate on a quiet machine has not been measured.
+
 ## Bounds
 
 - 8 MiB of OTLP can be four million empty messages, each of which the library makes an object. So the fields are counted first, by the library's own descriptors.

@@ -7,7 +7,6 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,32 +15,37 @@ import org.jspecify.annotations.Nullable;
  * rejections, and is lost with a killed agent.
  */
 final class SiteRules {
-    /** Packing refuses whatever a site would of these, and reading them twice would take a tenth of the agent's time. */
-    private static final List<Type> SURE = List.of(Type.VARCHAR, Type.INET);
-
     private final Schema columns;
     private final Rows checked;
 
     /** @param columns the rows' own, with the stream's {@code NOT NULL} */
     SiteRules(Schema columns) {
         this.columns = columns;
-        checked = new Rows(new Schema(columns.fields().stream()
-                .filter(field -> !SURE.contains(field.type()))
-                .toList()));
+        checked = new Rows(columns);
     }
 
     void check(List<@Nullable Object> values) {
-        var others = new ArrayList<@Nullable Object>(values.size());
+        boolean isSure = true;
         for (int c = 0; c < values.size(); c++) {
             Field field = columns.field(c);
-            if (values.get(c) == null && !field.nullable())
-                throw new MalformedException(field.name() + ": a value is needed");
-            if (!SURE.contains(field.type())) others.add(values.get(c));
+            if (values.get(c) instanceof Object value)
+                isSure &= isSure(field.type().kind(), value);
+            else if (!field.nullable()) throw new MalformedException(field.name() + ": a value is needed");
         }
+        if (isSure) return;
         checked.truncate(0);
-        RowValues.append(checked, others);
+        RowValues.append(checked, values);
         RowRules.check(checked, Long.MIN_VALUE, Long.MAX_VALUE, (_, problem) -> {
             throw new MalformedException(problem);
         });
+    }
+
+    /** Whether packing refuses it just if a site would. Reading such values twice would take a sixth of the agent's time. */
+    private static boolean isSure(Type.Kind kind, Object value) {
+        return switch (kind) {
+            case BOOLEAN, BIGINT, TIMESTAMP, VARCHAR, INET -> true;
+            case DOUBLE -> value instanceof Number number && Double.isFinite(number.doubleValue());
+            case DECIMAL, CIDR -> false;
+        };
     }
 }

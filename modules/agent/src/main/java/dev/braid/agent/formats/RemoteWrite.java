@@ -16,7 +16,6 @@ public final class RemoteWrite extends MessageFormat {
     // A tag is a field's number and its wire type.
     private static final int SERIES = 1 << 3 | 2;
     private static final int LABEL = 1 << 3 | 2, SAMPLE = 2 << 3 | 2, HISTOGRAM = 4 << 3 | 2;
-    private static final int NAME = 1 << 3 | 2, TEXT = 2 << 3 | 2;
     private static final int VALUE = 1 << 3 | 1, TIME = 2 << 3;
 
     private record Sample(long bits, long millis) {}
@@ -30,23 +29,25 @@ public final class RemoteWrite extends MessageFormat {
     @Override
     public void read(byte[] message, Sink sink) throws IOException {
         var in = CodedInputStream.newInstance(message);
+        var recent = new RecentLabels(message);
         try {
             for (int tag; (tag = in.readTag()) != 0; )
-                if (tag == SERIES) readSeries(in, sink);
+                if (tag == SERIES) readSeries(in, recent, sink);
                 else in.skipField(tag);
         } catch (InvalidProtocolBufferException e) {
             throw new MalformedException("it is no WriteRequest: " + e.getMessage());
         }
     }
 
-    private void readSeries(CodedInputStream in, Sink sink) throws IOException {
+    private void readSeries(CodedInputStream in, RecentLabels recent, Sink sink) throws IOException {
         var labels = new HashMap<String, String>();
         var found = new ArrayList<Sample>();
         boolean hasHistograms = false;
+        long series = 0;
         int outer = in.pushLimit(in.readRawVarint32());
         for (int tag; (tag = in.readTag()) != 0; )
             switch (tag) {
-                case LABEL -> readLabel(in, labels);
+                case LABEL -> series += put(recent.read(in), labels);
                 case SAMPLE -> found.add(readSample(in));
                 default -> {
                     hasHistograms |= tag == HISTOGRAM;
@@ -56,7 +57,7 @@ public final class RemoteWrite extends MessageFormat {
         in.popLimit(outer);
         String metric = labels.getOrDefault("__name__", "");
         if (hasHistograms) sink.bad(new MalformedException(metric + ": a native histogram can't be a row"));
-        long series = SampleId.seriesOf(metric, labels);
+        series += SampleId.ofMetric(metric);
         for (Sample sample : found) {
             if (sample.bits == STALE) continue;
             Double value = Double.longBitsToDouble(sample.bits);
@@ -64,17 +65,11 @@ public final class RemoteWrite extends MessageFormat {
         }
     }
 
-    private static void readLabel(CodedInputStream in, Map<String, String> labels) throws IOException {
-        String name = "", text = "";
-        int outer = in.pushLimit(in.readRawVarint32());
-        for (int tag; (tag = in.readTag()) != 0; )
-            switch (tag) {
-                case NAME -> name = in.readStringRequireUtf8();
-                case TEXT -> text = in.readStringRequireUtf8();
-                default -> in.skipField(tag);
-            }
-        in.popLimit(outer);
-        if (!text.isEmpty()) labels.put(name, text);
+    /** Returns what that adds to the series' hash. */
+    private static long put(RecentLabels.Label label, Map<String, String> labels) {
+        if (label.text().isEmpty()) return 0;
+        String replaced = labels.put(label.name(), label.text());
+        return label.hash() - (replaced == null ? 0 : SampleId.ofLabel(label.name(), replaced));
     }
 
     private static Sample readSample(CodedInputStream in) throws IOException {

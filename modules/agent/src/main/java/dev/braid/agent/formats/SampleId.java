@@ -11,9 +11,17 @@ import java.util.Map;
 public record SampleId(long series, long point) {
     /** The labels' order doesn't matter. */
     static long seriesOf(String metric, Map<String, String> labels) {
-        long sum = hash(1, metric);
-        for (var label : labels.entrySet()) sum += hash(hash(2, label.getKey()), label.getValue());
+        long sum = ofMetric(metric);
+        for (var label : labels.entrySet()) sum += ofLabel(label.getKey(), label.getValue());
         return sum;
+    }
+
+    static long ofMetric(String metric) {
+        return hash(1, metric);
+    }
+
+    static long ofLabel(String name, String text) {
+        return hash(hash(2, name), text);
     }
 
     /** @param time in the unit of its protocol, which may be finer than a row's */

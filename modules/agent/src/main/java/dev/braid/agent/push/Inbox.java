@@ -65,7 +65,7 @@ public final class Inbox implements ParcelInput {
     private void finish(RequestLog.Open open, ParcelWriter writer, Feed feed) throws IOException, InterruptedException {
         var packed = new ArrayList<PackedRequests>();
         writer.finish(open.label(), parcel -> {
-            packed.add(new PackedRequests(parcel, log, feed));
+            packed.add(new PackedRequests(parcel, log, feed, 0));
             for (RequestLog.Part part : open.parts()) {
                 Request request = new Request(part.message(), feed).parse();
                 if (part.request().equals(request.sortedKey())) request.sortByTime();
@@ -99,7 +99,7 @@ public final class Inbox implements ParcelInput {
 
     /** Waits so long for the first, and for any senders that are catching up. */
     private void parseArrivals(Duration patience) throws IOException, InterruptedException {
-        int rows = parsed.stream().mapToInt(each -> each.samples().size()).sum();
+        int rows = parsedRows();
         for (long millis = patience.toMillis(); rows < ENOUGH_ROWS; millis = 0) {
             Request request = arrivals.poll(
                     Math.max(millis, catchUp.patienceMillis(System.currentTimeMillis())), TimeUnit.MILLISECONDS);
@@ -108,6 +108,10 @@ public final class Inbox implements ParcelInput {
             parsed.add(request.parse());
             rows += request.samples().size();
         }
+    }
+
+    private int parsedRows() {
+        return parsed.stream().mapToInt(each -> each.samples().size()).sum();
     }
 
     /** A backlog may come series by series, and the first would cover the time of the rest. A request keeps the order that it began in. */
@@ -155,7 +159,7 @@ public final class Inbox implements ParcelInput {
                     .min()
                     .orElse(0);
             long until = catchUp.isOn() ? firstEnd + MOST_LEAD_MILLIS : Long.MAX_VALUE;
-            var requests = new PackedRequests(parcel, log, feed);
+            var requests = new PackedRequests(parcel, log, feed, parsedRows());
             for (Request request : List.copyOf(parsed)) {
                 int next = requests.add(
                         request,

@@ -27,9 +27,10 @@ final class PackedRequests {
     private final List<Packed> packed = new ArrayList<>();
 
     /** A sample that comes twice is added once, and both share its fate. */
-    private final Map<SampleId, Long> placeOfSample = new LinkedHashMap<>();
+    private final Map<SampleId, Long> placeOfSample;
 
-    PackedRequests(Parcel parcel, RequestLog log, ParcelInput.Feed feed) {
+    PackedRequests(Parcel parcel, RequestLog log, ParcelInput.Feed feed, int expectedRows) {
+        placeOfSample = LinkedHashMap.newLinkedHashMap(expectedRows);
         this.parcel = parcel;
         this.log = log;
         this.feed = feed;

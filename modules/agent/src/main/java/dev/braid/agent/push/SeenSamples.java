@@ -19,13 +19,16 @@ final class SeenSamples {
     private Table newer = new Table(1);
 
     boolean has(SampleId sample) {
-        int at = recall(sample.series());
+        return isAt(recall(sample.series()), sample);
+    }
+
+    private boolean isAt(int at, SampleId sample) {
         return newer.slots[at + 1] == nonZero(sample.point()) || newer.slots[at + 2] == nonZero(sample.point());
     }
 
     void add(SampleId sample) {
-        if (has(sample)) return;
         int at = recall(sample.series());
+        if (isAt(at, sample)) return;
         newer.slots[at + 2] = newer.slots[at + 1];
         newer.slots[at + 1] = nonZero(sample.point());
     }
