@@ -306,6 +306,8 @@ class PushedRequestsTest {
             status = 400;
             reply.put("error", "Braid-Columns doesn't match the columns of s: " + STREAM.describe());
         }
+        // As a node marks its trio's verdict. Without that, the agent waits to hear the same from a node that is down.
+        if (status == 409) exchange.getResponseHeaders().set("Braid-Batch-Format", "3");
         exchange.sendResponseHeaders(status, 0);
         exchange.getResponseBody().write(reply.toString().getBytes(UTF_8));
         exchange.close();
