@@ -47,6 +47,8 @@ public enum HeapUse {
     PREVIEWS(Rank.PATIENT, 0, heap -> heap / 16),
 
     RETAINED_FRAMES(Rank.CACHE, 0, heap -> heap / 8),
+    /** The trios' frames that replicas have had. */
+    KEPT_INPUTS(Rank.CACHE, 0, heap -> heap / 8),
     /** Twice the largest result. */
     CACHED_WINDOWS(Rank.CACHE, 0, _ -> 32 << 20);
 

@@ -36,6 +36,7 @@ import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
 import dev.braid.replica.run.Combiners;
 import dev.braid.replica.run.InputBudget;
+import dev.braid.replica.run.KeptInputs;
 import dev.braid.replica.run.StageContext;
 import dev.braid.replica.site.MissedReads;
 import dev.braid.replica.site.ResultLog;
@@ -145,7 +146,8 @@ public final class ReplicaHost implements Replicas {
                 new WorkMeter(platform.loop(), memory::enforce),
                 new InputBudget(platform.loop().heap()),
                 memory,
-                new FrameCache.Budget(platform.loop()));
+                new FrameCache.Budget(platform.loop()),
+                new KeptInputs(platform));
         combiners = new Combiners(context);
         resultStages = new ResultStages(context);
         keptCheckpoints = new KeptCheckpoints(
@@ -359,6 +361,7 @@ public final class ReplicaHost implements Replicas {
             if (query != null && replica.isCalled() && flow.queryOf(partition) != null) assigned.put(partition, query);
             else standIns.remove(partition);
         }
+        context.kept().follow(flow, assigned.keySet());
         var placedBefore = new HashMap<Partition, StageReplica>();
         replicas.forEach((partition, replica) -> placedBefore.putIfAbsent(partition.placed(), replica));
         for (Partition partition : List.copyOf(replicas.keySet()))
@@ -369,7 +372,7 @@ public final class ReplicaHost implements Replicas {
             if (replica != null) replica.update(flow);
             else if (placedBefore.get(partition.placed()) instanceof StageReplica former && flow.servesHere(partition))
                 start(flow, query, partition).beginEpochAfter(former);
-            else start(flow, query, partition);
+            else start(flow, query, partition).begin();
         });
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
         directories = kept;

@@ -74,6 +74,21 @@ public final class Dataflow {
         return catalog.quarantineOf(self) instanceof Quarantine quarantine ? quarantine.version() : 0;
     }
 
+    public boolean isInQuarantine() {
+        return quarantinedIn() != 0;
+    }
+
+    /** The shortest wait of a query, or of a job's members, before it leaves a site out, or 0 if none does. */
+    public long leaveOutAfterMillis(long id) {
+        return (catalog.findJob(id) instanceof SharedJob job ? job.followed() : List.of(id))
+                .stream()
+                .flatMap(member -> Stream.ofNullable(query(member)))
+                .mapToLong(member -> member.plan().options().leaveOutAfterMillis())
+                .filter(millis -> millis > 0)
+                .min()
+                .orElse(0);
+    }
+
     /** Those in no other quarantine. A trio's frames owe nothing to other nodes', so a site that returns feeds the rest at once. */
     List<NodeId> allowedAmong(List<NodeId> senders, Partition partition) {
         if (shunned.isEmpty()

@@ -99,7 +99,7 @@ public final class RecoveryController {
     /** A query that is only just beginning has no history to ask anybody about. */
     public void startIfNew() {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
-        if (assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0)
+        if (live == null && assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0)
             replayTo(first, isPreparing() ? Pace.PROBING : Pace.LIVE);
     }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A partition that this node was told to run: what the catalog says of it, and what its runs share. */
 public final class Assignment {
@@ -122,6 +123,12 @@ public final class Assignment {
             noRoomNanos = context.loop().nanos();
         }
         return hadNoRoom && context.loop().nanos() - noRoomNanos < NO_ROOM_NANOS;
+    }
+
+    /** Null unless its query may leave a site out by itself. */
+    @Nullable
+    KeptFrames kept() {
+        return context.kept().of(partition);
     }
 
     /** The tables that its stage reads. */

@@ -59,6 +59,10 @@ final class GroupInput {
         return groups;
     }
 
+    List<String> trios() {
+        return group.trios();
+    }
+
     boolean isCombined() {
         return combined;
     }

@@ -25,7 +25,8 @@ public record StageContext(
         WorkMeter meter,
         InputBudget budget,
         MemoryBudget memory,
-        FrameCache.Budget frames) {
+        FrameCache.Budget frames,
+        KeptInputs kept) {
     public Loop loop() {
         return platform.loop();
     }

@@ -16,6 +16,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -162,6 +163,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
         groups = GroupInput.among(inputs, assignment);
         seeds = new TableSeeds(assignment, origin, this);
+        if (pace == Pace.URGENT_CATCH_UP && assignment.kept() instanceof KeptFrames kept) replayByEdge(kept.pastWindows());
         pace(pace);
         connect();
         perform(Goal.UPKEEP);
@@ -213,13 +215,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     /** Follows the catalog. */
     public void connect() {
-        for (ZoneInput input : inputs) {
-            if (isOver()) {
-                input.close();
-                continue;
-            }
-            assignment.connect(input);
-            allow(input, true);
+        if (isOver()) inputs.forEach(ZoneInput::close);
+        else {
+            inputs.forEach(assignment::connect);
+            for (ZoneInput input : inputs) allow(input, true);
         }
         seeds.connect();
         loop.defer(this::pump);
@@ -325,6 +324,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         pump();
     }
 
+    @Override
+    public void received(ZoneInput input, long window, List<String> trios, byte[] frame) {
+        if (assignment.kept() instanceof KeptFrames kept) kept.put(input.edgeIndex, window, trios, frame);
+    }
+
     /** Every producer may send two windows, whatever their size, so only a pause bounds their sum. */
     @Override
     public void arriving() {
@@ -389,8 +393,16 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         long from = nextOf(input);
         boolean blocking = input.window() == from && input.readyBytes() < 0;
         int windows = InputBudget.worthAsking(lookAhead(!blocking && stalled()), from, assignment.liveEdge());
-        if (free || input.allowedBefore() < from + windows * 3 / 5)
-            input.allowBefore(Math.min(from + windows, limitOf(input)));
+        long end = Math.min(from + windows, limitOf(input));
+        takeKept(input, end);
+        if (free || input.allowedBefore() < from + windows * 3 / 5) input.allowBefore(end);
+    }
+
+    private void takeKept(ZoneInput input, long end) {
+        int windows = assignment.kept() instanceof KeptFrames kept ? kept.feed(input, inputs, end) : 0;
+        if (windows == 0) return;
+        assignment.context.kept().reusedWindows.add(windows);
+        loop.defer(this::pump);
     }
 
     private void pump() {
@@ -500,11 +512,15 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** A replay that nobody waits for keeps its inputs in step, which suits a narrow link. */
     private void begin() {
         hasBegun = true;
-        if (pace != Pace.URGENT_CATCH_UP
-                || next >= rightFrom
-                || computation.pastWindows().isEmpty()) return;
-        replay = new Replay(inputs, assignment.stage.inputs().size(), computation.pastWindows(), first, rightFrom);
-        for (ZoneInput input : inputs) allow(input, true);
+        if (assignment.kept() instanceof KeptFrames kept) kept.pastWindows(computation.pastWindows());
+        if (pace != Pace.URGENT_CATCH_UP || replay != null) return;
+        replayByEdge(computation.pastWindows());
+        if (replay != null) for (ZoneInput input : inputs) allow(input, true);
+    }
+
+    private void replayByEdge(Map<Integer, Integer> pastWindows) {
+        if (next < rightFrom && !pastWindows.isEmpty())
+            replay = new Replay(inputs, assignment.stage.inputs().size(), pastWindows, first, rightFrom);
     }
 
     private void replayReady(Replay underWay) {
@@ -627,6 +643,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
         for (ZoneInput input : inputs) if (input.window() == next) input.skip();
         next++;
+        if (assignment.kept() instanceof KeptFrames kept) kept.reached(next);
         settled = pace == Pace.LIVE;
         memory.reached(gives());
         finishing = false;

@@ -31,6 +31,9 @@ final class ZoneInput {
 
         void disputed(String reason);
 
+        /** A frame has come from a trio, or from the combiner of several. */
+        default void received(ZoneInput input, long window, List<String> trios, byte[] frame) {}
+
         /** A frame has begun to arrive. */
         default void arriving() {}
 
@@ -239,6 +242,20 @@ final class ZoneInput {
         slices.getFirst().guess = frame;
     }
 
+    /** Whether it reads a trio directly, and this window's frame is the next to come. */
+    boolean awaitsFromTrio(long next) {
+        return !slices.isEmpty()
+                && slices.getFirst().producer.ingests()
+                && combinedIn() == null
+                && fetchedBefore() == next;
+    }
+
+    /** Takes that frame from elsewhere, so that the trio need not send it. The listener doesn't hear of it. */
+    void addKept(byte[] frame) {
+        add(frame);
+        slices.getFirst().subscription.skipTo(fetchedBefore() - edge.lagWindows());
+    }
+
     void announce() {
         listener.arrived(this);
     }
@@ -350,6 +367,12 @@ final class ZoneInput {
             long expected = window + frames.size() - edge.lagWindows();
             if (frameWindow != expected)
                 throw new IllegalStateException(producer + " gave window " + frameWindow + ", not " + expected);
+            if (producer.ingests())
+                listener.received(
+                        ZoneInput.this,
+                        frameWindow + edge.lagWindows(),
+                        combinedIn() instanceof GroupInput its ? its.trios() : List.of(zone),
+                        frame);
             if (combinedIn() instanceof GroupInput its) {
                 its.combinerGave(frame);
                 return;

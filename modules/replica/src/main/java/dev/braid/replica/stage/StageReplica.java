@@ -103,8 +103,6 @@ public final class StageReplica {
 
         startNanos = hopeNanos = loop.nanos();
         stalls = new StallClock(loop, PAUSE_NANOS);
-        reviewIn(0);
-        recovery.startIfNew();
     }
 
     /** Passing frames may be coded otherwise by each release, so an earlier one's are left to be deleted. */
@@ -129,14 +127,22 @@ public final class StageReplica {
         if (backfill.rebuild() instanceof StageRun rebuild) rebuild.connect();
     }
 
-    /** For a new variant of a partition that this node already serves. */
+    public void begin() {
+        reviewIn(0);
+        recovery.startIfNew();
+    }
+
+    /** The same, for a new variant of a partition that this node already serves. */
     public void beginEpochAfter(StageReplica former) {
         assignment.worker.expectAsMuchAs(former.assignment.worker);
+        assignment.inputBytes.add(former.assignment.inputBytes.mean());
         recovery.startIfHeldUp();
+        begin();
     }
 
     /** Makes it a replica that consumers have called, and that the catalog doesn't know of. */
     public void standInFor(List<NodeId> silent) {
+        begin();
         standIn = new StandIn(loop, silent);
         if (recovery.live() instanceof StageRun live) live.holdBack(true);
     }

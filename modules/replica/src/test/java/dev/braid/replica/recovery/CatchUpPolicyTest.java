@@ -26,7 +26,7 @@ class CatchUpPolicyTest {
                         "one",
                         "one:1",
                         platform -> context =
-                                new StageContext(platform, self, null, null, null, null, null, null, null, null, null))
+                                new StageContext(platform, self, null, null, null, null, null, null, null, null, null, null))
                 .start();
         policy = new CatchUpPolicy(context, () -> Windows.of(context.loop().wallMillis()));
         world.runFor(Duration.ofSeconds(10));
