@@ -42,6 +42,7 @@ import dev.braid.replica.site.MissedReads;
 import dev.braid.replica.site.ResultLog;
 import dev.braid.replica.site.ResultStages;
 import dev.braid.replica.site.SiteStages;
+import dev.braid.replica.stage.Preparations;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.KeptCheckpoints;
@@ -100,6 +101,7 @@ public final class ReplicaHost implements Replicas {
     private final FencedStreams streams;
     private final TableHost tables;
     private final Combiners combiners;
+    private final Preparations preparations;
     private final ResultStages resultStages;
     private final SharedStreams shared =
             new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
@@ -149,6 +151,7 @@ public final class ReplicaHost implements Replicas {
                 new FrameCache.Budget(platform.loop()),
                 new KeptInputs(platform));
         combiners = new Combiners(context);
+        preparations = new Preparations(context, replicas::containsKey, this::giveUp);
         resultStages = new ResultStages(context);
         keptCheckpoints = new KeptCheckpoints(
                 platform,
@@ -362,6 +365,7 @@ public final class ReplicaHost implements Replicas {
             else standIns.remove(partition);
         }
         context.kept().follow(flow, assigned.keySet());
+        preparations.tidy();
         var placedBefore = new HashMap<Partition, StageReplica>();
         replicas.forEach((partition, replica) -> placedBefore.putIfAbsent(partition.placed(), replica));
         for (Partition partition : List.copyOf(replicas.keySet()))
@@ -370,8 +374,11 @@ public final class ReplicaHost implements Replicas {
             kept.add(StageReplica.directory(query, partition));
             StageReplica replica = replicas.get(partition);
             if (replica != null) replica.update(flow);
-            else if (placedBefore.get(partition.placed()) instanceof StageReplica former && flow.servesHere(partition))
-                start(flow, query, partition).beginEpochAfter(former);
+            else if (preparations.take(flow, partition) instanceof StageReplica prepared) {
+                replicas.put(partition, prepared);
+                prepared.beginPrepared(flow);
+            } else if (placedBefore.get(partition.placed()) instanceof StageReplica former
+                    && flow.servesHere(partition)) start(flow, query, partition).beginEpochAfter(former);
             else start(flow, query, partition).begin();
         });
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
@@ -383,7 +390,14 @@ public final class ReplicaHost implements Replicas {
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
         keptCheckpoints.leaveTo(partition);
-        var replica = new StageReplica(context, flow, partition, codeOf(query), failure -> giveUp(partition, failure));
+        var replica = new StageReplica(
+                context,
+                flow,
+                partition,
+                Objects.requireNonNull(flow.queryOf(partition)),
+                codeOf(query),
+                preparations,
+                failure -> giveUp(partition, failure));
         replicas.put(partition, replica);
         return replica;
     }
@@ -396,6 +410,7 @@ public final class ReplicaHost implements Replicas {
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
         context.shelf().tidy();
+        preparations.tidy();
         boolean changed = failures.retry(context.memory().freeBytes());
         changed |= heedSuspects();
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
@@ -517,16 +532,28 @@ public final class ReplicaHost implements Replicas {
         else if (message instanceof ReplicaMessage.Ask ask
                 && combiners.status(ask.partition()) instanceof ReplicaMessage.Status status)
             context.send(from, Messenger.Priority.CONTROL, status);
+        else if (message instanceof ReplicaMessage.Ask ask && isOfOwnTrio(ask.partition())) answerIdle(from, ask);
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition().placed()) instanceof Failure failure
                 && (failure.isPause() || isFinal(ask.partition()))
                 && (checkpointWindows(ask.partition()).isEmpty() || !hasReplica(from, ask.partition()))) {
             // Silence would have a stand-in called, which would only bring the same work to another node, or take
             // consoles past a dispute. But this answer would have a table's twin take it for lost.
-            var status = new ReplicaMessage.Status(
-                    ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, HoldUps.NONE);
-            context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
+            answerIdle(from, ask);
         }
+    }
+
+    private boolean isOfOwnTrio(Partition partition) {
+        return trios.keySet().stream().anyMatch(view -> view.trio().equals(partition.zone()))
+                && usable(partition) instanceof Query query
+                && Objects.requireNonNull(dataflow).isSitePartition(query, partition);
+    }
+
+    /** Says only that this node is there. */
+    private void answerIdle(NodeId to, ReplicaMessage.Ask ask) {
+        var status = new ReplicaMessage.Status(
+                ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, HoldUps.NONE);
+        context.messenger().send(to, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
     }
 
     private boolean hasReplica(NodeId node, Partition partition) {
@@ -573,7 +600,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void giveUp(Partition partition, Failure failure, long heldBytes) {
-        if (!(usable(partition) instanceof Query query)) return;
+        if (preparations.fail(partition) || !(usable(partition) instanceof Query query)) return;
         failures.add(query, partition.placed(), failure, heldBytes);
         follow(Objects.requireNonNull(dataflow));
     }

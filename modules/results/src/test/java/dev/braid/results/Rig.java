@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Quarantine;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.Timeline;
@@ -61,11 +62,15 @@ final class Rig {
     final Topology topology;
     final List<Query> queries = new ArrayList<>();
     final List<Replica> replicas = new ArrayList<>();
+    final List<Quarantine> quarantines = new ArrayList<>();
     final List<Console> consoles = new ArrayList<>();
     final Map<String, ToyQuery.Knobs> knobs = new TreeMap<>();
 
     /** Nodes that hear of no new catalog. */
     final Set<String> deaf = new TreeSet<>();
+
+    /** Trios that the catalog says have begun again. */
+    final Set<String> refounded = new TreeSet<>();
 
     /** Lets a test watch what console nodes ask for. */
     UnaryOperator<FrameStreams> resultStreams = streams -> streams;
@@ -193,6 +198,7 @@ final class Rig {
     void publish() {
         List<TrioInput> feeds = topology.trios().stream()
                 .map(trio -> new TrioInput(trio.name(), 0, Query.OPEN))
+                .map(input -> refounded.contains(input.trio()) ? input.foundedBy(List.of(1L)) : input)
                 .toList();
         var catalog = new Catalog(
                 ++version,
@@ -203,7 +209,14 @@ final class Rig {
                 feeds,
                 List.copyOf(replicas),
                 keepWindows,
-                0);
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                0,
+                List.of(),
+                List.copyOf(quarantines));
         for (Machine machine : world.machines()) {
             if (deaf.contains(machine.name())) continue;
             if (!machine.isUp()) known.put(machine.name(), catalog);
@@ -369,6 +382,7 @@ final class Rig {
     }
 
     private void tell(String node) {
+        on(node).overlay().shun(known.get(node).shunnedBy(new NodeId(node)));
         on(node).replicas().catalog(known.get(node));
         on(node).results().catalog(known.get(node));
         for (Console console : consoles)

@@ -82,11 +82,11 @@ public final class Dataflow {
     public long leaveOutAfterMillis(long id) {
         return (catalog.findJob(id) instanceof SharedJob job ? job.followed() : List.of(id))
                 .stream()
-                .flatMap(member -> Stream.ofNullable(query(member)))
-                .mapToLong(member -> member.plan().options().leaveOutAfterMillis())
-                .filter(millis -> millis > 0)
-                .min()
-                .orElse(0);
+                        .flatMap(member -> Stream.ofNullable(query(member)))
+                        .mapToLong(member -> member.plan().options().leaveOutAfterMillis())
+                        .filter(millis -> millis > 0)
+                        .min()
+                        .orElse(0);
     }
 
     /** Those in no other quarantine. A trio's frames owe nothing to other nodes', so a site that returns feeds the rest at once. */

@@ -112,6 +112,11 @@ public final class RecoveryController {
         heldUpUntil = assignment.query().firstWindow() + HELD_UP_WINDOWS;
     }
 
+    /** For an epoch that may be about to begin in the past. */
+    public void prepare() {
+        replayTo(Horizons.firstNeeded(assignment.query(), assignment.partition.stage()), Pace.URGENT_CATCH_UP);
+    }
+
     /** The policy would wait for wants and for its twins' answers, and one of those may be at the lost site. */
     private boolean isHeldUp(StageRun run) {
         if (run.settled() || assignment.liveEdge() > heldUpUntil) heldUpUntil = 0;

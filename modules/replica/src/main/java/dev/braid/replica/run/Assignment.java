@@ -33,7 +33,7 @@ public final class Assignment {
     public final StageContext context;
     public final Partition partition;
     public final Stage stage;
-    final QueryCode code;
+    public final QueryCode code;
     final StageBaselines baselines;
     public final List<TableBranch> tables;
     public final Worker worker;
@@ -41,6 +41,10 @@ public final class Assignment {
     public final MovingAverage inputBytes = new MovingAverage();
     public final Headroom headroom = new Headroom(this);
     final Guessing guessing;
+
+    /** The catalog doesn't name its variant, so nobody waits for it. */
+    public boolean isSpeculative;
+
     long stateBytes;
     boolean dividesState;
     long runs;
@@ -55,6 +59,7 @@ public final class Assignment {
             StageContext context,
             Dataflow dataflow,
             Partition partition,
+            Query query,
             QueryCode code,
             LongConsumer wanted,
             Consumer<Failure> failed) {
@@ -62,7 +67,7 @@ public final class Assignment {
         this.dataflow = dataflow;
         this.partition = partition;
         this.code = code;
-        query = Objects.requireNonNull(dataflow.queryOf(partition));
+        this.query = query;
         stage = query.plan().stages().get(partition.stage());
         tables = code.sharedTables().stream()
                 .filter(table -> table.stage() == partition.stage())
@@ -76,6 +81,33 @@ public final class Assignment {
     public void update(Dataflow changed) {
         dataflow = changed;
         query = Objects.requireNonNull(changed.queryOf(partition));
+    }
+
+    /** For another variant of the same partition. */
+    public void expectAsMuchAs(Assignment former) {
+        worker.expectAsMuchAs(former.worker);
+        inputBytes.add(former.inputBytes.mean());
+    }
+
+    /** Whether a catalog that names its variant has it read the same input, and give no earlier window. */
+    public boolean canBecome(Dataflow flow) {
+        if (!(flow.queryOf(partition) instanceof Query named)) return false;
+        return Horizons.firstNeeded(named, partition.stage()) >= Horizons.firstNeeded(query, partition.stage())
+                && named.inputFromWindow() == query.inputFromWindow()
+                && stage.inputs().stream()
+                        .allMatch(edge -> zonesFeeding(edge)
+                                .equals(Zones.feeding(flow.catalog().topology(), named, edge, partition.zone())));
+    }
+
+    /** Whether it serves, and its next variant would have a history, all of which comes from the trios' frames. */
+    public boolean replaysKeptFrames() {
+        return kept() != null
+                && stage.historyWindows() > 0
+                && tableUses().isEmpty()
+                && dataflow.servesHere(partition)
+                && stage.inputs().stream()
+                        .map(edge -> query.plan().stages().get(edge.from()))
+                        .allMatch(from -> from.scope() == Stage.Scope.SITE && from.queryRead() == null);
     }
 
     public Dataflow dataflow() {

@@ -155,7 +155,8 @@ final class KeptFrames {
     private static long bytesOf(Map<String, Piece> pieces) {
         long sum = 0;
         for (Map.Entry<String, Piece> entry : pieces.entrySet())
-            if (entry.getKey().equals(entry.getValue().trios.getFirst())) sum += entry.getValue().bytes();
+            if (entry.getKey().equals(entry.getValue().trios.getFirst()))
+                sum += entry.getValue().bytes();
         return sum;
     }
 }

@@ -55,6 +55,14 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         void take(long window, FrozenState state);
     }
 
+    /**
+     * The trios that a window waits for, and that don't answer.
+     *
+     * @param window the first that one of them has not given, as they count
+     * @param pendingNanos how long some other still has to answer, or {@link Long#MAX_VALUE} if none has
+     */
+    public record Silence(List<String> trios, long window, long pendingNanos) {}
+
     private record Freeze(
             long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker, Runnable missed) {}
 
@@ -163,7 +171,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
         groups = GroupInput.among(inputs, assignment);
         seeds = new TableSeeds(assignment, origin, this);
-        if (pace == Pace.URGENT_CATCH_UP && assignment.kept() instanceof KeptFrames kept) replayByEdge(kept.pastWindows());
+        if (pace == Pace.URGENT_CATCH_UP && assignment.kept() instanceof KeptFrames kept)
+            replayByEdge(kept.pastWindows());
         pace(pace);
         connect();
         perform(Goal.UPKEEP);
@@ -269,6 +278,22 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             nanos = Math.min(nanos, input.reviewStandIns(assignment.context.poller(), late && next < limit()));
         }
         return nanos;
+    }
+
+    /** Asks the trios whose frames it lacks. All its inputs must be trios'. */
+    public Silence silence() {
+        var trios = new ArrayList<String>();
+        long window = next;
+        long pendingNanos = Long.MAX_VALUE;
+        for (ZoneInput input : awaited()) {
+            long nanos = input.nanosUntilSilent(assignment.context.poller());
+            if (nanos > 0) pendingNanos = Math.min(pendingNanos, nanos);
+            else {
+                trios.add(input.zone);
+                window = Math.min(window, next - input.edge.lagWindows());
+            }
+        }
+        return new Silence(trios, window, pendingNanos);
     }
 
     /** Makes it wait before this window. */
@@ -542,7 +567,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     }
 
     private boolean isAwaited() {
-        return pace.urgent() && assignment.worker.mayBeLive(gives());
+        return pace.urgent() && !assignment.isSpeculative && assignment.worker.mayBeLive(gives());
     }
 
     /** Without history there is next to no upkeep, and it goes with the next window's work. */

@@ -275,6 +275,13 @@ final class ZoneInput {
         return all;
     }
 
+    /** Asks its trio, unless it has the next frame or a guess at it. See {@link StatusPoller#nanosUntilSilent}. */
+    long nanosUntilSilent(StatusPoller poller) {
+        return slices.isEmpty() || likely() != null
+                ? Long.MAX_VALUE
+                : poller.nanosUntilSilent(slices.getFirst().producer, window - edge.lagWindows());
+    }
+
     /** Returns how soon some producer may turn out to be silent. */
     long reviewStandIns(StatusPoller poller, boolean late) {
         long nanos = Long.MAX_VALUE;

@@ -64,7 +64,8 @@ public final class StageReplica {
     private static final int MOST_SPOOLED_WINDOWS = 7200;
     private static final int LEAST_SPOOLED_WINDOWS = 128;
 
-    private final Assignment assignment;
+    final Assignment assignment;
+
     private final Loop loop;
     private final StallClock stalls;
     private final Consumer<String> failed;
@@ -73,6 +74,7 @@ public final class StageReplica {
     private final RecoveryController recovery;
     private final Backfill backfill;
     private final SnapshotDonor donor;
+    private final Preparations preparations;
 
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final MovingAverage outputBytes = new MovingAverage();
@@ -86,12 +88,20 @@ public final class StageReplica {
     private boolean level;
     private boolean closed;
 
+    /** @param query as the variant sees it */
     public StageReplica(
-            StageContext context, Dataflow dataflow, Partition partition, QueryCode code, Consumer<Failure> givenUp) {
+            StageContext context,
+            Dataflow dataflow,
+            Partition partition,
+            Query query,
+            QueryCode code,
+            Preparations preparations,
+            Consumer<Failure> givenUp) {
+        this.preparations = preparations;
         failed = reason -> givenUp.accept(Failure.broken(reason));
         loop = context.loop();
         producedMillis = loop.wallMillis();
-        assignment = new Assignment(context, dataflow, partition, code, this::wanted, givenUp);
+        assignment = new Assignment(context, dataflow, partition, query, code, this::wanted, givenUp);
         String directory = directory(code.query(), partition);
         var outcomes = new Outcomes();
         spool = new WindowStore(context.platform(), directory, Formats.ENCODING);
@@ -134,8 +144,22 @@ public final class StageReplica {
 
     /** The same, for a new variant of a partition that this node already serves. */
     public void beginEpochAfter(StageReplica former) {
-        assignment.worker.expectAsMuchAs(former.assignment.worker);
-        assignment.inputBytes.add(former.assignment.inputBytes.mean());
+        assignment.expectAsMuchAs(former.assignment);
+        recovery.startIfHeldUp();
+        begin();
+    }
+
+    /** Only builds its history, for a variant that the catalog has yet to name. */
+    void prepareAfter(Assignment former) {
+        assignment.isSpeculative = true;
+        assignment.expectAsMuchAs(former);
+        recovery.prepare();
+    }
+
+    /** The catalog has named that variant. */
+    public void beginPrepared(Dataflow dataflow) {
+        assignment.isSpeculative = false;
+        update(dataflow);
         recovery.startIfHeldUp();
         begin();
     }
@@ -262,7 +286,7 @@ public final class StageReplica {
 
     private void reviewIn(long delayNanos) {
         if (timer != null) timer.cancel();
-        if (!closed) timer = loop.schedule(delayNanos, this::review);
+        if (!closed && !assignment.isSpeculative) timer = loop.schedule(delayNanos, this::review);
     }
 
     private void review() {
@@ -280,6 +304,9 @@ public final class StageReplica {
             if (onTime) live.pace(Pace.LIVE);
             live.upkeep();
             if (!woken) nextNanos = Math.min(nextNanos, live.reviewProducers());
+            long silentNanos = woken || standIn != null ? Long.MAX_VALUE : preparations.review(assignment, live);
+            nextNanos = Math.min(nextNanos, silentNanos);
+            calm &= silentNanos == Long.MAX_VALUE;
             trimSpool(live.next());
             calm &= live.next() >= assignment.limit()
                     || loop.wallMillis() < assignment.query().plan().dueMillis(live.next()) + EXPECTED_MILLIS;

@@ -25,8 +25,8 @@ class CatchUpPolicyTest {
         world.add(
                         "one",
                         "one:1",
-                        platform -> context =
-                                new StageContext(platform, self, null, null, null, null, null, null, null, null, null, null))
+                        platform -> context = new StageContext(
+                                platform, self, null, null, null, null, null, null, null, null, null, null))
                 .start();
         policy = new CatchUpPolicy(context, () -> Windows.of(context.loop().wallMillis()));
         world.runFor(Duration.ofSeconds(10));
