@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapTest {
     private static final long STEP = 256 << 10, MIB = 1 << 20;
-    private static final Set<HeapUse> CACHES = EnumSet.of(HeapUse.RETAINED_FRAMES, HeapUse.CACHED_WINDOWS);
+    private static final Set<HeapUse> CACHES =
+            EnumSet.of(HeapUse.RETAINED_FRAMES, HeapUse.KEPT_INPUTS, HeapUse.CACHED_WINDOWS);
 
     private final World world = new World(1);
     private Heap heap;

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -64,12 +65,14 @@ public final class KeptInputs {
                         variant.placed(),
                         _ -> new KeptFrames(stage.inputs().size(), stage.historyWindows(), this::count));
             }
-        for (Partition placed : List.copyOf(byPartition.keySet()))
-            if (!keepers.contains(placed)) byPartition.remove(placed).clear();
+        byPartition.forEach((placed, kept) -> {
+            if (!keepers.contains(placed)) kept.clear();
+        });
+        byPartition.keySet().retainAll(keepers);
         Map<String, List<Object>> before = origins;
         origins = byPartition.isEmpty() ? Map.of() : originsOf(flow);
         Set<String> changed = new HashSet<>(before.keySet());
-        changed.removeIf(trio -> before.get(trio).equals(origins.get(trio)));
+        changed.removeIf(trio -> Objects.equals(before.get(trio), origins.get(trio)));
         if (!changed.isEmpty()) for (KeptFrames kept : byPartition.values()) kept.drop(changed);
     }
 
