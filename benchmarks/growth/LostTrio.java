@@ -40,9 +40,11 @@ public final class LostTrio {
                 .replace(" WITH (regional_feeds = 'standby')", "")
                 .replace("INTERVAL '30' SECOND", "INTERVAL '" + Integer.getInteger("history", 30) + "' SECOND")
                 .replaceAll("CREATE QUERY \\w+", "$0 WITH (leave_out_after = '2 s')");
+        if (Boolean.getBoolean("feeds")) sql = sql.replace("anomalies WITH (leave_out_after = '2 s')", "anomalies WITH (regional_feeds = 'standby')");
         var run = new LostTrio(Integer.getInteger("trios", 30), sql);
         run.start();
-        for (int trial = 0; trial < Integer.getInteger("trials", 2); trial++) run.lose();
+        if (Boolean.getBoolean("feeds")) run.startFeeds();
+        else for (int trial = 0; trial < Integer.getInteger("trials", 2); trial++) run.lose();
     }
 
     private void start() {
@@ -94,6 +96,27 @@ public final class LostTrio {
         System.out.printf("%s: known after %d ms; first window %d ms later, live %d; worst window %d ms. Each of %d replicas: %.1f MB (calm %.1f), %.2f s of CPU%n",
                 site, knownMillis[0] - start, first - knownMillis[0], live - knownMillis[0], worst, replicas.size(),
                 (received(replicas) - bytes) / 1e6 / replicas.size(), calmBytes * seconds / 1e6 / replicas.size(), (charged(replicas) - nanos) / 1e9 / replicas.size());
+    }
+
+    /** A site with a route feed is lost, so anomalies waits, and the other regions' standby feeds start. */
+    private void startFeeds() {
+        List<Machine> members = cluster.topology.sites().stream().skip(4).flatMap(site -> site.nodes().stream()).map(node -> cluster.machine(node.id())).toList();
+        long calmNanos = -charged(members);
+        run(5000);
+        calmNanos += charged(members);
+        Predicate<Machine> there = machine -> machine.name().startsWith("s3-");
+        world.network().cut(there, there.negate());
+        while (cluster.catalog().queries().stream().noneMatch(query -> query.name().equals("anomalies.r0"))) run(10);
+        long start = world.millis(), nanos = charged(members), worst = 0, live = 0;
+        var feed = new Console(cluster, cluster.topology.site("s0"), consoles.size(), "anomalies.r0", Windows.of(start) + 1, deliveries);
+        while (world.millis() < start + 5000 || live == 0) {
+            run(10);
+            for (Console console : consoles)
+                if (!console.query.equals("anomalies")) worst = Math.max(worst, world.millis() - Windows.endMillis(console.nextWindow()));
+            if (live == 0 && feed.nextWindow() > Windows.of(start) + 1 && world.millis() - Windows.endMillis(feed.nextWindow()) < 1000) live = world.millis();
+        }
+        System.out.printf("The feed was live %d ms after it was begun. Meanwhile the region's machines were %.1f%% busy (calm %.1f), and the other queries' worst window took %d ms%n",
+                live - start, (charged(members) - nanos) / 1e4 / members.size() / (world.millis() - start), calmNanos / 5e7 / members.size(), worst);
     }
 
     private static Query anomalies(Catalog catalog) {

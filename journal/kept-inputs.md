@@ -1,0 +1,55 @@
+# Leaving a site out without fetching the history again
+
+## The problem
+
+At 155 sites, `anomalies` came 5.2 s after the light queries when one small site was left out. The region's two replicas fetched their look-back from 30 trios at once. Each received 180 MB where 40 were needed, and its kernel dropped 60,000 datagrams.
+With six trios that [had not shown](after-a-loss.md), and we had concluded that no state need be carried over. **That conclusion was wrong** for a large region.
+
+`benchmarks/growth/LostTrio.java` makes it small: a simulated region of 30 trios, whose sockets hold 2,000 datagrams, and whose code is charged three times what it takes here.
+
+## The limit
+
+Once the replica knows, it must work through the three held windows, and the last must cross an ocean of 120 ms. Newer windows need a round trip to the far route feeds. So the floor is about 0.3 s, whatever the trios and the look-back.
+Anything that is in proportion to the look-back must therefore happen before the decision, or be in proportion to the lost site alone.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Let the site's earlier rows stay in the look-back | No replay at all. But each window promises to count none of a left-out site's rows, so it changes answers. And a twin that starts within the look-back could never get the same state. |
+| A budget of bytes in flight | It stops the overrun, and leaves the fetch and the work. See below. |
+| Keep each site's sums, and merge them for each window | A stage would look up 30 tables for each key, in every second, to save work once a day. On paper. |
+| Subtract the lost site's frames from the state | In proportion to the lost site alone. But `MIN`, `MAX`, distinct counts and any filter on a second's sums can't be undone, a group must know when it is empty, and the old variant may still be needed. It needs the kept frames too. On paper. |
+| Keep the frames on the replica's disk | No heap, but every frame is written beside the log's syncs. On paper. |
+| **Keep the frames in memory** | Chosen. It needs nothing of the operators. |
+| **And build the next variant's history during the wait** | Chosen. The stage is idle for those two seconds. A variant's frames depend on its name alone, so a wrong guess can only waste work. |
+
+## What each gained
+
+RESULTS
+
+## Why it is safe
+
+A kept frame has the bytes that the trio would send again, so the risk is not in the answers. It is in the [proof](quarantines.md) that consoles agree, which counts on two refusals.
+
+- **A node in quarantine is refused a new epoch's frames.** With the held windows' frames at hand, it could finish them unseen. But the quarantine is imposed no later than the epoch, so a node that knows the variant knows of it. It then drops all that it has kept or prepared.
+  `KeptInputsTest` shows such a node finishing windows if that rule is taken out.
+- **What a placed replica has given counts only if that one can report it.** My first design kept every input. On paper a final replica then finished a window with a frame from a replica that had since gone into quarantine, and the placer cut below that window. So only trios' frames are kept, on which the proof never relies.
+  Later stages have few inputs, and fetch those again.
+
+A prepared replica is held before its first window, and is in no report. It is taken only if the catalog's epoch reads the same trios and begins no earlier.
+Kept frames end with their replica, so a replaced query has none. A trio's go when its members change, or when it has stopped or begun again.
+
+## Wrong guesses
+
+- The first build received *more* than before, 45 MB. A variant whose first window was under four seconds old took the path of a new query, and asked for 59 windows of measurements before it knew that it needs 30.
+- I meant to prepare whenever a window was 600 ms late. Where probes die, that is every few seconds. So the stage asks the late trios, and prepares only for those that don't answer.
+- Small frames come through [combiners](fan-in.md), and a group's frame can't be taken apart. It serves if all its trios still count, so only the lost site's group is fetched again: at most seven trios of 4 kB a window.
+
+## What it costs
+
+- Memory: a stage's input for its look-back and four more windows, within an eighth of the heap. It is a cache, so any other use takes its room. The oldest windows of the largest holder go first, and are then fetched.
+- A second state during the wait, which the decision would have needed anyway. A false alarm costs one replay at low priority, at most once in 20 s.
+- A trio's members now answer a question about their site stage.
+- A query without `leave_out_after` keeps nothing, so an operator's suspension still fetches its history. So does a replica that began from a snapshot within its look-back.
+- A stage with tables fetches its shares again, as before, and prepares nothing.
