@@ -49,7 +49,7 @@ The lab now checks that itself. The scenario's limits had looked only at `anomal
 It ranks first, so each region has a second stage that reads both the world's ranking and its own sites. Any loss gives all of those a new variant, which fetches the held windows from the trios again.
 In this scenario the second and third sites go within half a second of the decision on the one before. So the first held window lacked the next site's frames each time, and was decided three times. It came 4 s after the last loss.
 
-The old variant had those frames already. Handing them to the new one would mend this, and save the fetch. It was not built.
+The old variant had those frames already. Handing them to the new one would mend this, and save the fetch. It was [built later](kept-inputs.md).
 
 ## The floor
 

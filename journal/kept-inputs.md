@@ -26,7 +26,13 @@ Anything that is in proportion to the look-back must therefore happen before the
 
 ## What each gained
 
-RESULTS
+In the simulator, with 4,000 rows a second at each trio. The time is from the replica's hearing the decision until the consoles are live. Bytes and CPU are one replica's, in the 10 s from the cut, and it receives 7 MB in a calm 10 s.
+
+| | Live after, ms | Worst window, ms | MB received | CPU, s |
+| --- | --- | --- | --- | --- |
+| Before | 3,378; 3,509; 3,392 | 5,370; 5,330; 5,280 | 28 to 31 | 2.1 to 2.4 |
+| Kept frames | 607; 530; 652 | 2,580; 2,360; 2,700 | 7.2 to 7.4 | 1.0 to 1.2 |
+| And the history built during the wait | 373; 375 | 2,330; 2,200 | 7.2 to 7.4 | 0.9 to 1.1 |
 
 ## Why it is safe
 

@@ -55,4 +55,4 @@ It gains something too. A dead node stops being in doubt after about 32 s, not 6
 - A node that restarts on an old disk has forgotten the quarantines until it has caught up with the catalog. It would have to do that at the site in doubt, in touch with a node in quarantine and with no mate that knows better.
 - A node that went into quarantine earlier, and returns while its region is cut off, gets none of the region's feeds until the cut heals.
 - A query that reads only suspended sites can be dropped and its name used again, while cut-off consoles there still get the old one. Keeping it would hold every site's input for good.
-- Whoever hands held windows' frames from one variant to the next must not let a node in quarantine use those that it had before. The proof counts on a new epoch fetching them again.
+- The proof counts on a new epoch fetching its frames again, so a node in quarantine has no [kept frames](kept-inputs.md#why-it-is-safe).
