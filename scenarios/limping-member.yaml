@@ -11,6 +11,7 @@ probes:
   rows_per_second: 1000000
   binary: true
   hedge_ms: 150
+  naive_pct: 0
   join_over: 12
   export_rows: 100000
 data: {prefixes: 120000}
