@@ -1,7 +1,7 @@
 package dev.braid.client;
 
 /**
- * The time that a source asks for in its heads-ups, within which it offers a batch to a second node. Once receipts take longer
+ * The time that a source asks for in its heads-ups, within which it offers a batch to a second node. Once two nodes take longer
  * than the usual time, keeping that would send every batch twice, to a site that is already behind. So it then asks for more.
  */
 final class FailoverTime {
@@ -31,10 +31,14 @@ final class FailoverTime {
         return hedgeWithin(millis());
     }
 
-    /** Takes a batch's first receipt. One slow node doesn't show in these, since a hedge wins. */
+    /** Whether a node that takes so long has all of its batches hedged, unless the site counts as busy. */
+    boolean isSlow(long tookMillis) {
+        return tookMillis >= hedgeWithin(usualMillis);
+    }
+
+    /** Takes a batch's first receipt. */
     void saved(long tookMillis) {
-        if (tookMillis >= hedgeWithin(usualMillis)) siteIsBusy();
-        else if (isSiteBusy() && tookMillis < hedgeWithin(usualMillis) / 2) quickReceiptsOwed--;
+        if (isSiteBusy() && tookMillis < hedgeWithin(usualMillis) / 2) quickReceiptsOwed--;
     }
 
     void siteIsBusy() {

@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The oldest batch goes first. While an ended window needs it, {@link HeadsUps} ask the site for a {@link FailoverTime}.
  * A batch whose receipt is slower than recent ones is hedged, which means offered to a second node too. Early hedges have a
  * budget, and the one that keeps the failover time needs none.
- * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
+ * A source keeps to one node, and leaves it for one that wins a hedge or answers a spare copy much sooner.
+ * While two nodes are slow, a source spreads its batches over the nodes, so that each takes what it can. After a
  * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, once a later batch has
  * passed, since it may be a proxy that picks another node. That may be the silent one again, so the oldest batch gets further tries.
  *
@@ -33,7 +35,14 @@ public final class SendSchedule<N, B> {
     private static final double HEDGES_PER_RECEIPT = 0.1;
     private static final long FIRST_BACKOFF_MILLIS = 50;
     private static final long MOST_BACKOFF_MILLIS = 400;
-    private static final long HOME_RETRY_MILLIS = 10_000;
+    private static final long FIRST_SPARE_MILLIS = 2000, MOST_SPARE_MILLIS = 16_000;
+
+    /** A copy that leaves later than this after its batch's first offer is a hedge. */
+    private static final long SPARE_LAG_MILLIS = 10;
+
+    /** A node that has kept a source for so long is sound again, and its next trouble is probably brief. */
+    private static final long SETTLED_MILLIS = 10_000;
+
     private static final int PROXY_RETRIES = 5;
 
     /** With one of three nodes silent, so many tries all reach it for one batch in 60,000. */
@@ -64,10 +73,31 @@ public final class SendSchedule<N, B> {
         final N node;
         long notBeforeMillis = Long.MIN_VALUE;
         int failures;
-        int unanswered;
+        final ReceiptTime time = new ReceiptTime();
+        final List<Offer<N, B>> unanswered = new ArrayList<>(2);
+
+        /** Those of them that left after another node's. */
+        final List<Offer<N, B>> hedges = new ArrayList<>(2);
+
+        long nextSpareMillis = Long.MIN_VALUE;
+        long spareGapMillis = FIRST_SPARE_MILLIS;
 
         Target(N node) {
             this.node = node;
+        }
+
+        long owedMillis(long nowMillis) {
+            return unanswered.isEmpty() ? 0 : nowMillis - unanswered.getFirst().atMillis();
+        }
+
+        double expectedMillis(long nowMillis) {
+            return Math.max(time.meanMillis(nowMillis), (double) owedMillis(nowMillis));
+        }
+
+        /** The random part keeps sources that left together from coming back together. */
+        void putSpareOff(long nowMillis) {
+            nextSpareMillis = nowMillis + spareGapMillis / 2 + random.nextLong(spareGapMillis);
+            spareGapMillis = Math.min(MOST_SPARE_MILLIS, 2 * spareGapMillis);
         }
     }
 
@@ -84,6 +114,9 @@ public final class SendSchedule<N, B> {
         /** A batch of its size that left later has been saved, so the link is not what holds it up. */
         boolean overtaken;
 
+        /** When it will have waited much longer than such a batch did at another node. A hedge then needs no budget. */
+        long strandedMillis = NEVER;
+
         Pending(B batch, long from, long until, int bytes) {
             this.bytes = bytes;
             this.batch = batch;
@@ -99,10 +132,13 @@ public final class SendSchedule<N, B> {
     private final FailoverTime failover;
     private final HeadsUps headsUps = new HeadsUps();
     private final Uplink uplink = new Uplink();
+    private List<N> nodes;
+
+    /** In an order of this source's own, which spreads a site's sources evenly over whichever nodes are sound. */
     private List<Target> targets;
-    private Target home;
+
     private Target preferred;
-    private long homeRetryMillis;
+    private long preferredSinceMillis = Long.MIN_VALUE / 2;
     private long wakeMillis = NEVER;
     private int inFlightLimit;
     private int savedBytes;
@@ -110,7 +146,6 @@ public final class SendSchedule<N, B> {
     private double meanReceiptMillis = -1;
     private double receiptDeviationMillis;
 
-    /** Each source has a home among the nodes, drawn at random, which spreads a site's sources evenly. */
     public SendSchedule(
             List<N> nodes, int mostInFlight, int leastHedgeMillis, int failoverMillis, RandomGenerator random) {
         this.random = random;
@@ -118,19 +153,21 @@ public final class SendSchedule<N, B> {
         hedgeBudget = inFlightLimit = mostInFlight;
         failover = new FailoverTime(failoverMillis);
         this.leastHedgeMillis = Math.min(leastHedgeMillis, failover.latestHedgeMillis());
-        targets = nodes.stream().map(Target::new).toList();
-        preferred = home = targets.get(random.nextInt(targets.size()));
+        this.nodes = List.copyOf(nodes);
+        targets = shuffledTargets();
+        preferred = targets.getFirst();
     }
 
     /** Sends to these nodes from now on, as when a receipt has named the source's own trio. */
-    public void use(List<N> nodes) {
-        if (nodes.equals(nodes())) return;
-        targets = nodes.stream().map(Target::new).toList();
-        preferred = home = targets.get(random.nextInt(targets.size()));
+    public void use(List<N> others) {
+        if (others.equals(nodes)) return;
+        nodes = List.copyOf(others);
+        targets = shuffledTargets();
+        preferred = targets.getFirst();
     }
 
     public List<N> nodes() {
-        return targets.stream().map(target -> target.node).toList();
+        return nodes;
     }
 
     /**
@@ -173,19 +210,19 @@ public final class SendSchedule<N, B> {
             if (!hasRoom) continue;
             Target target = choose(batch, nowMillis);
             if (target == null) continue;
-            boolean triesHome = triesHome(batch, nowMillis);
+            Target spare = spareFor(batch, nowMillis);
             boolean hasPlace = place < inFlightLimit || fitsALongPath(batch, place, bytesInFlight + reservedBytes);
-            long due = triesHome ? nowMillis : Math.max(dueMillis(batch, hasPlace), target.notBeforeMillis);
+            long due = spare != null ? nowMillis : Math.max(dueMillis(batch, hasPlace), target.notBeforeMillis);
             if (due > nowMillis) {
                 wakeMillis = Math.min(wakeMillis, due);
                 continue;
             }
-            if (triesHome) homeRetryMillis = nowMillis + HOME_RETRY_MILLIS;
+            if (spare != null) spare.putSpareOff(nowMillis);
             else if (batch.offers == 1 && !batch.open.isEmpty()) hedgeBudget = Math.max(0, hedgeBudget - 1);
             if (batch.offers++ == 0) batch.firstOfferMillis = nowMillis;
-            Target asked = triesHome ? home : target;
-            asked.unanswered++;
+            Target asked = spare != null ? spare : target;
             batch.overtaken = false;
+            batch.strandedMillis = NEVER;
             batch.open.add(new Offer<>(
                     asked.node,
                     batch.batch,
@@ -194,6 +231,8 @@ public final class SendSchedule<N, B> {
                     uplink.hasRoomFor(bytesInFlight + 2L * batch.bytes) ? 0 : MOST_FAILOVER_MILLIS,
                     uplink.patienceMillis(batch.bytes),
                     bytesInFlight + batch.bytes));
+            asked.unanswered.add(batch.open.getLast());
+            if (spare == null && batch.open.size() > 1) asked.hedges.add(batch.open.getLast());
             return batch.open.getLast();
         }
         return null;
@@ -229,21 +268,31 @@ public final class SendSchedule<N, B> {
 
     /** Takes a receipt, and forgets its batch. */
     public void saved(Offer<N, B> offer, long nowMillis) {
-        Pending batch = close(offer);
-        boolean first = batch != null;
         long tookMillis = nowMillis - offer.atMillis();
-        if (targetOf(offer) instanceof Target target) {
-            target.failures = 0;
-            if (first && preferred.equals(home))
-                homeRetryMillis = nowMillis + HOME_RETRY_MILLIS / 2 + random.nextLong(HOME_RETRY_MILLIS);
-            if (first || (target.equals(home) && tookMillis <= hedgeMillis())) preferred = target;
+        Target answering = targetOf(offer);
+        boolean isHedge = answering != null && answering.hedges.contains(offer);
+        Pending batch = close(offer);
+        if (answering != null) {
+            answering.failures = 0;
+            if (isHedge) answering.time.addAtLeast(tookMillis, nowMillis);
+            else answering.time.add(tookMillis, nowMillis);
+            boolean hasWon = isHedge
+                    ? batch != null && isAsked(batch, preferred)
+                    : isBetter(answering, (double) tookMillis, nowMillis);
+            if (hasWon || (batch != null && preferred.failures > 0)) prefer(answering, nowMillis);
         }
+        if (failover.isSlow(tookMillis) && areTwoSlow(nowMillis)) failover.siteIsBusy();
         if (batch == null) return;
         remove(offer.batch());
-        for (Pending other : pending)
-            if (!other.open.isEmpty()
-                    && other.open.getLast().atMillis() < offer.atMillis()
-                    && isLike(other, batch.bytes)) other.overtaken = true;
+        for (Pending other : pending) {
+            if (other.open.isEmpty() || !isLike(other, batch.bytes)) continue;
+            Offer<N, B> waiting = other.open.getLast();
+            if (waiting.atMillis() >= offer.atMillis()) continue;
+            other.overtaken = true;
+            if (!isHedge && !waiting.node().equals(offer.node()))
+                other.strandedMillis = Math.min(
+                        other.strandedMillis, waiting.atMillis() + ReceiptTime.muchMoreThan((double) tookMillis));
+        }
         uplink.saved(batch.bytes, offer.bytesInFlight(), tookMillis, !pending.isEmpty());
         failover.saved(tookMillis);
         // A busy site needs all its nodes, also those that were the last to start.
@@ -267,6 +316,7 @@ public final class SendSchedule<N, B> {
         if (overloaded) inFlightLimit = 1;
         else if (savedMeanwhile && targets.size() == 1) return;
         if (!(targetOf(offer) instanceof Target target)) return;
+        target.time.addAtLeast(nowMillis - offer.atMillis(), nowMillis);
         long backoff = Math.min(MOST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(target.failures++, 8));
         // Behind a proxy that has been giving receipts, the next try may reach a sound node.
         if (targets.size() == 1 && !overloaded && meanReceiptMillis >= 0 && target.failures <= PROXY_RETRIES) return;
@@ -308,17 +358,60 @@ public final class SendSchedule<N, B> {
         if (!hasPlace) return promised;
         if (batch.open.isEmpty()) return Long.MIN_VALUE;
         boolean paid = batch.offers > 1 || hedgeBudget >= 1;
-        return batch.open.getFirst().atMillis() + (paid ? hedgeMillis() : failover.latestHedgeMillis());
+        long waitMillis = paid ? hedgeMillis() : failover.latestHedgeMillis();
+        return Math.min(batch.strandedMillis, batch.open.getFirst().atMillis() + waitMillis);
     }
 
-    /** A source that left its home node sends it a spare copy now and then, so that finding it still down costs no time. */
-    private boolean triesHome(Pending batch, long nowMillis) {
-        return batch.offers == 1
-                && batch.open.size() == 1
-                && !failover.isSiteBusy()
-                && !preferred.equals(home)
-                && !isAsked(batch, home)
-                && nowMillis >= Math.max(homeRetryMillis, home.notBeforeMillis);
+    /**
+     * The node, if any, that gets a spare copy together with the batch's first offer. That compares two nodes fairly, and finding one
+     * still slow costs no time. It goes to a node that the source has left, or to one that may be much quicker.
+     */
+    private @Nullable Target spareFor(Pending batch, long nowMillis) {
+        if (batch.offers != 1 || batch.open.size() != 1) return null;
+        if (nowMillis - batch.firstOfferMillis > SPARE_LAG_MILLIS) return null;
+        for (Target target : targets) {
+            if (target.equals(preferred) || !target.unanswered.isEmpty()) continue;
+            if (nowMillis < Math.max(target.nextSpareMillis, target.notBeforeMillis)) continue;
+            boolean isWorthATry = failover.isSiteBusy()
+                    ? isShunned(target, nowMillis)
+                    : isBetter(target, target.time.meanMillis(nowMillis), nowMillis) || comesEarlier(target);
+            if (isWorthATry) return target;
+        }
+        return null;
+    }
+
+    /** A node that comes earlier in the source's order need only be about as quick as its present one. Any other must be much quicker. */
+    private boolean isBetter(Target target, double millis, long nowMillis) {
+        double presentMillis = preferred.expectedMillis(nowMillis);
+        return comesEarlier(target)
+                ? !ReceiptTime.isMuchLess(presentMillis, millis)
+                : ReceiptTime.isMuchLess(millis, presentMillis);
+    }
+
+    private boolean comesEarlier(Target target) {
+        return targets.indexOf(target) < targets.indexOf(preferred);
+    }
+
+    private void prefer(Target target, long nowMillis) {
+        if (target.equals(preferred)) return;
+        if (nowMillis - preferredSinceMillis > SETTLED_MILLIS) preferred.spareGapMillis = FIRST_SPARE_MILLIS;
+        preferred.putSpareOff(nowMillis);
+        preferred = target;
+        preferredSinceMillis = nowMillis;
+    }
+
+    /** One slow node says nothing about the site, since the other two can save without it. */
+    private boolean areTwoSlow(long nowMillis) {
+        int slow = 0;
+        for (Target target : targets)
+            if (failover.isSlow(Math.max(target.time.lastMillis(nowMillis), target.owedMillis(nowMillis)))) slow++;
+        return slow >= Math.min(2, targets.size());
+    }
+
+    private List<Target> shuffledTargets() {
+        var shuffled = new ArrayList<>(nodes.stream().map(Target::new).toList());
+        Collections.shuffle(shuffled, random);
+        return shuffled;
     }
 
     /** Of the nodes that don't have the batch: the one free soonest, then the more promising, then in turn. */
@@ -332,7 +425,7 @@ public final class SendSchedule<N, B> {
                     ? -1
                     : Long.compare(
                             Math.max(nowMillis, target.notBeforeMillis), Math.max(nowMillis, best.notBeforeMillis));
-            if (best == null || sooner < 0 || (sooner == 0 && isMorePromising(target, best))) best = target;
+            if (best == null || sooner < 0 || (sooner == 0 && isMorePromising(target, best, nowMillis))) best = target;
         }
         return best;
     }
@@ -350,7 +443,7 @@ public final class SendSchedule<N, B> {
     private boolean isOldestAtAProxy(Pending batch) {
         return targets.size() == 1
                 && batch.equals(pending.getFirst())
-                && home.failures == 0
+                && preferred.failures == 0
                 && inFlightLimit == mostInFlight;
     }
 
@@ -358,9 +451,20 @@ public final class SendSchedule<N, B> {
         return batch.bytes <= 2L * bytes + HEADER_BYTES;
     }
 
-    private boolean isMorePromising(Target one, Target other) {
+    private boolean isMorePromising(Target one, Target other, long nowMillis) {
         if (one.failures != other.failures) return one.failures < other.failures;
-        return failover.isSiteBusy() && one.unanswered < other.unanswered;
+        if (failover.isSiteBusy()) {
+            boolean isOtherShunned = isShunned(other, nowMillis);
+            if (isShunned(one, nowMillis) != isOtherShunned) return isOtherShunned;
+            return one.unanswered.size() < other.unanswered.size();
+        }
+        return (!other.equals(preferred) || other.owedMillis(nowMillis) > hedgeMillis())
+                && ReceiptTime.isMuchLess(one.expectedMillis(nowMillis), other.expectedMillis(nowMillis));
+    }
+
+    /** Whether a node is much slower than even a busy site's receipts are. */
+    private boolean isShunned(Target target, long nowMillis) {
+        return ReceiptTime.isMuchLess(meanReceiptMillis, target.expectedMillis(nowMillis));
     }
 
     private boolean isAsked(Pending batch, Target target) {
@@ -383,7 +487,10 @@ public final class SendSchedule<N, B> {
 
     /** Null if the batch has already been forgotten. */
     private @Nullable Pending close(Offer<N, B> offer) {
-        if (targetOf(offer) instanceof Target target && target.unanswered > 0) target.unanswered--;
+        if (targetOf(offer) instanceof Target target) {
+            target.unanswered.remove(offer);
+            target.hedges.remove(offer);
+        }
         for (Pending batch : pending) if (batch.open.remove(offer)) return batch;
         return null;
     }
