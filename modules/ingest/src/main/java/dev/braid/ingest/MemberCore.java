@@ -52,7 +52,7 @@ final class MemberCore {
         disputes = new Disputes(loop, pulse, store, peers, disputing);
         admission = new Admission(store, ledger, roster, peers, disputes);
         transfers = new Transfers(loop, pulse, on.calls, name, store, admission);
-        reconciler = new CopyReconciler(platform, on.calls, name, store, admission, transfers, pulse);
+        reconciler = new CopyReconciler(platform, on.calls, name, store, admission, transfers, pulse, peers);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, sealing);
     }

@@ -126,7 +126,7 @@ final class TrioMember implements TrioPeer.Handler {
                 sealed,
                 arrivals,
                 saving.announcer);
-        pages = new PageServer(store);
+        pages = new PageServer(loop, store);
         retention = new Retention(loop.clock(), core.admission, store, ledger, sealed, on.budget);
         scrubber = new Scrubber(loop, store);
         audit = new StubAudit(core, recovering);

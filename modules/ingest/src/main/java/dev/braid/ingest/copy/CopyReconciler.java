@@ -3,6 +3,7 @@ package dev.braid.ingest.copy;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -16,10 +17,12 @@ import dev.braid.platform.Platform;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,12 @@ public final class CopyReconciler {
     /** Keeps the history from taking all of the loop and the disk. */
     private static final long HISTORY_PAUSE_NANOS = 10_000_000;
 
+    /** A peer with no more load than this is asked without a rest. */
+    private static final int IDLE_PERCENT = 30;
+
+    private static final int MOST_RESTS_PER_PULL = 4;
+    private static final long LONGEST_REST_NANOS = 500_000_000;
+
     /** A record whose pieces are still at the peer, or whose old pages are not in memory. */
     private record Pending(Label label, Content theirs) {}
 
@@ -63,6 +72,7 @@ public final class CopyReconciler {
     private final Admission admission;
     private final Transfers transfers;
     private final Pulse pulse;
+    private final TrioPeers peers;
     private final Metrics.Counter fetched;
 
     /** The peer may be overloaded, or its reply large, so each timeout in a session allows more time. */
@@ -77,7 +87,9 @@ public final class CopyReconciler {
             Store store,
             Admission admission,
             Transfers transfers,
-            Pulse pulse) {
+            Pulse pulse,
+            TrioPeers peers) {
+        this.peers = peers;
         this.transfers = transfers;
         loop = platform.loop();
         this.calls = calls;
@@ -96,7 +108,9 @@ public final class CopyReconciler {
     /** Fetches those of some records of a window that the peer has. */
     void fetch(TrioPeer peer, long window, List<Digest> keys, Consumer<Result> done) {
         var job = new Job(peer, Purpose.LIVE, 0, done);
-        job.pull(Page.of(window), keys, () -> job.end(Result.DONE));
+        // The two peers are asked from opposite ends, so that what is wanted of both comes once.
+        List<Digest> inTurn = peer.slot() == 0 ? keys : keys.reversed();
+        job.pull(Page.of(window), inTurn, key -> store.holds(window, key), () -> job.end(Result.DONE));
     }
 
     /** A comparison says nothing of the windows before this one, since a peer may have dropped them. */
@@ -119,6 +133,8 @@ public final class CopyReconciler {
         private final long lastPage;
         private final Consumer<Result> done;
         private boolean peerWhole = true;
+        /** About twice what fits in a reply. */
+        private int keysPerPull = KEYS_PER_PULL;
         /** Lets go of the page that is being compared. */
         private Runnable unpin = () -> {};
 
@@ -153,7 +169,7 @@ public final class CopyReconciler {
         private void pullEach(Iterator<Long> pages, long through) {
             if (pages.hasNext()) {
                 long page = pages.next();
-                Runnable again = () -> pull(page, wantedAgain(page), () -> pullEach(pages, through));
+                Runnable again = () -> pull(page, wantedAgain(page), _ -> false, () -> pullEach(pages, through));
                 store.oldPages().withWhole(page, OldPages.FOR_SAVING, () -> {
                     pinInstead(store.oldPages().pin(page));
                     list(page, 0, again);
@@ -167,16 +183,23 @@ public final class CopyReconciler {
             var request = new WireWriter().varint(page).varint(skip);
             for (long sum : store.sliceSums(page)) request.i64(sum);
             call(Calls.Request.LIST, request, in -> {
-                List<Digest> keys = new ArrayList<>(in.list(WireReader::digest));
-                keys.removeIf(key -> store.find(page * Page.WINDOWS, key) != null);
+                List<Digest> keys = in.list(WireReader::digest);
                 long next = in.varint();
                 readOldestKept(in);
-                pull(page, keys, next == 0 ? then : () -> list(page, next, then));
+                Predicate<Digest> isHere = key -> store.find(page * Page.WINDOWS, key) != null;
+                pull(page, keys, isHere, next == 0 ? then : () -> list(page, next, then));
             });
         }
 
-        void pull(long page, List<Digest> keys, Runnable then) {
-            if (keys.isEmpty()) {
+        void pull(long page, List<Digest> keys, Predicate<Digest> isHere, Runnable then) {
+            pullNext(page, new ArrayDeque<>(keys), isHere, then);
+        }
+
+        private void pullNext(long page, ArrayDeque<Digest> keys, Predicate<Digest> isHere, Runnable then) {
+            var asked = new ArrayList<Digest>();
+            while (asked.size() < keysPerPull && keys.poll() instanceof Digest key)
+                if (!isHere.test(key)) asked.add(key);
+            if (asked.isEmpty()) {
                 then.run();
                 return;
             }
@@ -184,7 +207,7 @@ public final class CopyReconciler {
                 loop.schedule(TIMEOUT_NANOS / 4, () -> end(Result.FAILED));
                 return;
             }
-            List<Digest> asked = keys.subList(0, Math.min(keys.size(), KEYS_PER_PULL));
+            long askedNanos = loop.nanos();
             var request = new WireWriter().varint(page).list(asked, WireWriter::digest);
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
@@ -202,12 +225,24 @@ public final class CopyReconciler {
                     return;
                 }
                 int covered = in.bounded(asked.size());
+                int loadPercent = in.bounded(100);
                 readOldestKept(in);
-                Runnable rest = () -> pull(page, keys.subList(covered, keys.size()), then);
-                transferEach(
-                        pending.iterator(),
-                        purpose == Purpose.HISTORY ? () -> loop.schedule(HISTORY_PAUSE_NANOS, rest) : rest);
+                asked.subList(covered, asked.size()).reversed().forEach(keys::addFirst);
+                if (covered < asked.size()) keysPerPull = Math.min(KEYS_PER_PULL, 2 * covered + 1);
+                else keysPerPull = Math.min(KEYS_PER_PULL, 2 * keysPerPull);
+                long restNanos = Math.max(
+                        purpose == Purpose.HISTORY ? HISTORY_PAUSE_NANOS : 0,
+                        keys.isEmpty() ? 0 : restNanos(loop.nanos() - askedNanos, loadPercent));
+                Runnable next = () -> pullNext(page, keys, isHere, then);
+                transferEach(pending.iterator(), restNanos == 0 ? next : () -> loop.schedule(restNanos, next));
             });
+        }
+
+        /** While the peers can save and seal without this member, it takes only a share of what their live work leaves. */
+        private long restNanos(long tookNanos, int loadPercent) {
+            if (!peers.bothStoring() || loadPercent <= IDLE_PERCENT) return 0;
+            double rests = (double) (loadPercent - IDLE_PERCENT) / Math.max(1, 100 - loadPercent);
+            return Math.min(LONGEST_REST_NANOS, (long) ((double) tookNanos * Math.min(MOST_RESTS_PER_PULL, rests)));
         }
 
         private void transferEach(Iterator<Pending> records, Runnable then) {

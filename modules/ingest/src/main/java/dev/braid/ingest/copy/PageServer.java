@@ -27,9 +27,11 @@ public final class PageServer {
 
     private static final int REPLY_BYTES = 512 << 10, MAX_KEYS = REPLY_BYTES / 16;
 
+    private final Loop loop;
     private final Store store;
 
-    public PageServer(Store store) {
+    public PageServer(Loop loop, Store store) {
+        this.loop = loop;
         this.store = store;
     }
 
@@ -78,7 +80,7 @@ public final class PageServer {
         return withOldestKept(new WireWriter().list(keys, WireWriter::digest).varint(0));
     }
 
-    /** Sends those of the named records of a page that are here. The reply ends with how many of the names it covers. */
+    /** Sends those of the named records of a page that are here. The reply ends with how many of the names it covers, and this node's load. */
     public void pull(WireReader in, Consumer<WireWriter> reply) {
         long window = in.varint() * Page.WINDOWS;
         List<Digest> keys = in.list(WireReader::digest);
@@ -121,7 +123,7 @@ public final class PageServer {
             content.write(out);
             bytes += content.size();
         }
-        return withOldestKept(out.bool(false).varint(covered));
+        return withOldestKept(out.bool(false).varint(covered).varint(Math.clamp((long) (100 * loop.load()), 0, 100)));
     }
 
     private WireWriter withOldestKept(WireWriter reply) {
