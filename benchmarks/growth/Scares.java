@@ -37,6 +37,7 @@ public final class Scares {
         world.runFor(Duration.ofSeconds(50));
         System.out.printf("%-20s %6s %5s %9s %10s %6s %9s%n", "fault", "trials", "held", "left out", "elections", "late", "worst ms");
         for (Scare scare : Scare.values()) {
+            if (!scare.name().matches(System.getProperty("faults", ".*"))) continue;
             long[] counts = new long[5];
             for (int round = 0; round < rounds; round++) trial(scare, counts);
             System.out.printf("%-20s %6d %5d %9d %10d %6d %9d%n", scare, rounds, counts[0], counts[1], counts[2], counts[3], counts[4]);
@@ -68,7 +69,7 @@ public final class Scares {
         Site home = cluster.topology.siteOf(placer);
         List<Site> far = cluster.topology.sites().stream().filter(site -> !site.region().equals(home.region())).toList();
         Site other = far.get(random.nextInt(far.size()));
-        Duration lasting = Duration.ofSeconds(5), blink = Duration.ofMillis(random.nextInt(200, 1200));
+        Duration lasting = Duration.ofSeconds(5), blink = Duration.ofMillis(random.nextInt(Integer.getInteger("shortest", 200), Integer.getInteger("longest", 1200)));
         switch (scare) {
             case OCEAN_CUT -> world.after(lasting, world.network().cut(in(home.region()), in(other.region())));
             case LINK_TO_PLACER_CUT -> world.after(lasting, world.network().cut(at(home), at(other)));

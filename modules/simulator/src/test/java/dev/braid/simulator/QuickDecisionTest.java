@@ -29,7 +29,21 @@ class QuickDecisionTest extends OutageScenario {
         String site = bystanders().getFirst();
         cut(site);
         assertThat(millisUntil(QuickDecisionTest::isHeld)).isLessThan(2050);
-        assertThat(millisUntil(catalog -> leavesOut(catalog, site))).isLessThan(450);
+        assertThat(millisUntil(catalog -> leavesOut(catalog, site))).isLessThan(850);
+    }
+
+    /** It goes just before its next report, so the placer has no word of it for over 2 s. */
+    @Test
+    void aSiteThatIsCutOffForLessThanItsQueriesWaitStays() {
+        start(1, SITES, SQL);
+        for (String site : bystanders()) {
+            untilJustAfterTheReports();
+            run(0.65);
+            world.after(Duration.ofMillis(1400), cut(site));
+            run(6);
+        }
+        assertThat(deliveries.of("recent").values())
+                .allMatch(window -> window.leftOutSites().isEmpty());
     }
 
     @ParameterizedTest
@@ -82,7 +96,7 @@ class QuickDecisionTest extends OutageScenario {
         run(1.3);
         pause(world.machine(bystanders().get(1) + "-4"), 2800);
         millisUntil(QuickDecisionTest::isHeld);
-        assertThat(millisUntil(catalog -> leavesOut(catalog, site))).isLessThan(800);
+        assertThat(millisUntil(catalog -> leavesOut(catalog, site))).isLessThan(1000);
         heal.run();
         awaitAllSites(60);
         checkResults();

@@ -176,6 +176,11 @@ public final class ClusterView {
         return watches.get(site) instanceof SiteWatch watch ? watch.missedNanos() : 0;
     }
 
+    /** Whether a site has only just been missed, and is still being asked. */
+    public boolean mayYetAnswer(String site) {
+        return watches.get(site) instanceof SiteWatch watch && watch.isCalled();
+    }
+
     /** Whether none of a site's nodes can be heard, and they have had the time. */
     public boolean isOutOfReach(Site site) {
         return site.nodes().stream()

@@ -100,6 +100,7 @@ public final class HandoverJudge {
 
     /** Empty until all who count have confirmed the hold, and while consoles might disagree with a successor. */
     OptionalLong agreedEnd(ClusterState state, Handover handover) {
+        if (handover.silentSites().stream().anyMatch(view::mayYetAnswer)) return OptionalLong.empty();
         List<Query> chain = state.epochs(handover.name());
         // No site can be left out until an upgrade's handover has ended, so that must not wait for one.
         Set<String> awaited =

@@ -7,9 +7,16 @@ import dev.braid.platform.Loop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Asks after one site when it goes quiet, and misses it the moment that patience ends. Counting questions keeps a pause of this node's own from passing for silence. */
+/**
+ * Asks after one site when it goes quiet, and misses it the moment that patience ends. Counting questions keeps a pause of this node's own from
+ * passing for silence.
+ */
 public final class SiteWatch {
     private static final int POLLS = 4;
+
+    /** Patience runs from the last word, which may have come a second before the fault. So a site gets these further chances while the hold spreads. */
+    private static final int LAST_CALLS = 4;
+
     private static final long POLL_NANOS = Seconds.nanos(0.2);
 
     private final Loop loop;
@@ -19,8 +26,13 @@ public final class SiteWatch {
     private Loop.@Nullable Timer timer;
     private long heardNanos;
     private int polls;
+    private int mostPolls;
 
-    /** It begins with the first word that is {@linkplain #heard heard}. */
+    /**
+     * It begins with the first word that is {@linkplain #heard heard}.
+     *
+     * @param missed runs when patience ends, and again after the last call
+     */
     public SiteWatch(Loop loop, long patienceNanos, Runnable ask, Runnable missed) {
         this.loop = loop;
         this.patienceNanos = patienceNanos;
@@ -34,16 +46,22 @@ public final class SiteWatch {
         for (Node node : nodes.subList(0, Math.min(nodes.size(), Trios.SIZE))) channel.send(node.id(), question);
     }
 
-    /** Word of the site came so long ago. */
+    /** Word of the site came so long ago. One that was known to be silent before has had its further chances. */
     public void heard(long agoNanos) {
         heardNanos = loop.nanos() - agoNanos;
         polls = 0;
+        mostPolls = POLLS + (agoNanos > 0 ? 0 : LAST_CALLS);
         if (timer == null) check();
     }
 
     /** For how long it has been silent, or 0 unless it is missed. */
     public long missedNanos() {
         return polls > POLLS ? loop.nanos() - heardNanos : 0;
+    }
+
+    /** Whether it is missed, but may yet answer. */
+    public boolean isCalled() {
+        return polls > POLLS && polls <= mostPolls;
     }
 
     public void stop() {
@@ -55,11 +73,15 @@ public final class SiteWatch {
     private void check() {
         timer = null;
         long leftNanos = patienceNanos - POLLS * POLL_NANOS - (loop.nanos() - heardNanos);
-        if (leftNanos > 0) timer = loop.schedule(leftNanos, this::check);
-        else if (++polls > POLLS) missed.run();
-        else {
+        if (leftNanos > 0) {
+            timer = loop.schedule(leftNanos, this::check);
+            return;
+        }
+        polls++;
+        if (polls <= mostPolls) {
             timer = loop.schedule(POLL_NANOS, this::check);
             ask.run();
         }
+        if (polls == POLLS + 1 || timer == null) missed.run();
     }
 }
