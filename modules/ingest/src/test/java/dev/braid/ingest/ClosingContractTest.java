@@ -70,6 +70,24 @@ class ClosingContractTest {
         assertThat(source.lateWindows()).isEmpty();
     }
 
+    /** Until that batch comes, the nodes have seen the same in both histories. So no shorter lease keeps the promise. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeathHoldsAWindowOnlyAsLongAsASoundSourceMayTake(boolean dies) {
+        site.start();
+        sources(8, TestSite.STREAM);
+        PacedSource source = source("a").declaring(500, 1000).every(250).startAt(245);
+        long window = site.run(25_000).runToPhase(900).window();
+        source.every(1000 + 245);
+        site.run(100);
+        if (dies) source.crash();
+        source.every(1000).slowBy(245).cutFromItsNode();
+        TestSite.Sealed sealed = site.run(10_000).windows().get(window);
+        assertThat(source.lateWindows()).isEmpty();
+        assertThat(sealed.missing()).isEqualTo(dies ? 1 : 0);
+        assertThat(sealed.atMillis() - Windows.endMillis(window)).isBetween(1740L, 1790L);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 500})
     void aSlowDiskMakesNoSourceLateThatWaitsForEachReceipt(int failoverMillis) {
@@ -218,6 +236,35 @@ class ClosingContractTest {
         assertThat(site.windows().get(window).missing()).isOne();
         assertThat(site.delayed.get(TestSite.SITE).get(window).missing()).isZero();
         Promises.check(site);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatWasGivenUpOnInItsFirstWindowUnlessItOwesTheStart(boolean beganEarlier) {
+        site.start().addProbes(4, false);
+        site.declaredMillis = 500;
+        long start = Windows.startMillis(site.run(12_000).runToPhase(0).window()), window = Windows.of(start);
+        if (beganEarlier) site.save(0, TestSite.batch("a", start - 1, start, false, 0));
+        site.run(300).save(0, TestSite.batch("a", start + 299, start + 300, false, 0));
+        site.run(3000).save(0, TestSite.batch("a", start + 300, start + 1300, false, 4));
+        site.run(12_000).machine(0).kill();
+        site.machine(0).start();
+        assertThat(site.run(5000).windows().get(window).missing()).isOne();
+        assertThat(site.delayed.get(TestSite.SITE).get(window).missing()).isEqualTo(beganEarlier ? 1 : 0);
+        SealedLog.SealedWindow read = site.await(reply ->
+                site.ingest(0).sealedLog(TestSite.SITE).readWithArrivals(window, TestSite.STREAM, reply, () -> {}));
+        assertThat(read.absences().gaps().getFirst().from()).isEqualTo(beganEarlier ? start : start + 300);
+    }
+
+    @Test
+    void aSourceThatOwesABatchOfItsLastRunIsMissingThoughItsNewRunCoversTheRest() {
+        site.start().addProbes(4, false);
+        site.declaredMillis = 500;
+        long start = Windows.startMillis(site.run(12_000).runToPhase(0).window());
+        site.save(0, TestSite.batch("a", start - 1, start, false, 0));
+        site.run(200).save(0, TestSite.batch("a", start + 100, start + 200, true, 1));
+        site.run(800).save(0, TestSite.batch("a", start + 300, start + 1000, false, 1));
+        assertThat(site.run(12_000).windows().get(Windows.of(start)).missing()).isOne();
     }
 
     @ParameterizedTest

@@ -27,7 +27,7 @@ class DecoderFuzzTest {
     @Test
     void mutatedEncodingsAreReadOrRefused() {
         Label label = Label.of("pings", Digest.of("pings"), TestSite.batch("a", 1_000_000, 1_000_250, true, 2));
-        var seal = new Seal(BatchSet.of(List.of(label.key())), List.of(label.source()));
+        var seal = new Seal(BatchSet.of(List.of(label.key())), List.of(label.source()), List.of(label.source()));
         var ballot = new Ballot(2, 5);
         var reported =
                 new AcceptorState(1000, Acceptor.<Seal>blank().accept(ballot, seal), seal.batches(), seal.missing());

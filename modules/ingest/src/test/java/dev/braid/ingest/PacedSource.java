@@ -27,10 +27,12 @@ final class PacedSource {
     final String stream, name;
     final List<Sent> sent = new ArrayList<>();
     Declaration declaration = Declaration.NONE;
+    long slowMillis;
 
     private final TestSite site;
     private LongSupplier pace = () -> 250;
     private int node;
+    private int unreachableNode = -1;
     private long until, stalledUntilMillis;
     private boolean waitsForReceipts, isEnding, hasCrashed;
 
@@ -55,6 +57,17 @@ final class PacedSource {
         return this;
     }
 
+    /** Its clock is so far behind the site's. */
+    PacedSource slowBy(long millis) {
+        slowMillis = millis;
+        return this;
+    }
+
+    /** From now on its requests to the node that it uses vanish. All other paths stay sound. */
+    void cutFromItsNode() {
+        unreachableNode = node;
+    }
+
     /** It makes a batch only once the last has its receipt, and tries another node only if that fails or takes 3 s. */
     PacedSource waitingForReceipts() {
         waitsForReceipts = true;
@@ -64,7 +77,7 @@ final class PacedSource {
     /** Begins when the clock next shows so many milliseconds into a second. */
     PacedSource startAt(long phaseMillis) {
         after(Math.floorMod(phaseMillis - site.world.millis(), 1000), () -> {
-            until = site.world.millis() - 1;
+            until = site.world.millis() - slowMillis - 1;
             cut();
         });
         return this;
@@ -95,7 +108,7 @@ final class PacedSource {
     private void cut() {
         if (hasCrashed) return;
         long from = until;
-        until = site.world.millis();
+        until = site.world.millis() - slowMillis;
         var one = new Sent(TestSite.batch(name, from, until, isEnding, sent.isEmpty() ? 0 : 1));
         sent.add(one);
         offer(one, node);
@@ -115,6 +128,7 @@ final class PacedSource {
         int failoverMillis = declaration.failoverMillis();
         var timer =
                 after(waitsForReceipts || failoverMillis == 0 ? TIMEOUT_MILLIS : Math.max(50, failoverMillis), moveOn);
+        if (target == unreachableNode) return;
         site.send(target, stream, one.batch, declaration, outcome -> {
             if (one.receipt != null) return;
             if (outcome instanceof SaveOutcome.Saved receipt) saved(one, target, receipt);
@@ -130,7 +144,7 @@ final class PacedSource {
         one.receiptMillis = site.world.millis();
         node = target;
         if (waitsForReceipts && !one.batch.last())
-            after(Math.max(0, until + pace.getAsLong() - site.world.millis()), this::cut);
+            after(Math.max(0, until + slowMillis + pace.getAsLong() - site.world.millis()), this::cut);
     }
 
     private Loop.Timer after(long millis, Runnable task) {

@@ -414,10 +414,10 @@ public final class Agreement {
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
         BatchSet batches = resolver.onTime(instance).union(theirs);
         long window = instance.window;
-        var missing = new ArrayList<>(
-                unions.missing(window, batches, instance.missing, theirMissing, id -> context.beganBefore(id, window)));
+        Seal seal = unions.seal(window, batches, instance.missing, theirMissing, id -> context.beganBefore(id, window));
+        var missing = new ArrayList<>(seal.missing());
         if (window < context.lostBefore()) missing.add(SourceId.LOST);
-        return new Seal(batches, missing);
+        return new Seal(batches, missing, seal.newcomers());
     }
 
     /** Begins a ballot of this member's own if the window is stuck, later the more members come before it. */

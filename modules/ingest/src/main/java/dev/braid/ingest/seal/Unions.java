@@ -64,23 +64,23 @@ final class Unions {
     }
 
     /**
-     * The sources that either member gave up on, apart from those whose batches in the seal cover the window.
+     * Names the sources that either member gave up on, apart from those whose batches in the seal cover the window.
      *
      * @param beganEarlier false for a newcomer, which owes nothing before its first batch
      */
-    List<SourceId> missing(
+    Seal seal(
             long window,
             BatchSet batches,
             List<SourceId> first,
             List<SourceId> second,
             Predicate<SourceId> beganEarlier) {
-        if (first.isEmpty() && second.isEmpty()) return List.of();
+        if (first.isEmpty() && second.isEmpty()) return new Seal(batches, List.of());
         List<SourceId> givenUpOn =
                 Stream.concat(first.stream(), second.stream()).distinct().toList();
         var labels = new ArrayList<Label>();
         for (SourceId source : givenUpOn)
             for (Entry entry : store.batchesOf(source, window))
                 if (batches.contains(entry.label().key())) labels.add(entry.label());
-        return MissingSources.among(givenUpOn, labels, window, beganEarlier);
+        return MissingSources.seal(window, batches, givenUpOn, labels, beganEarlier);
     }
 }

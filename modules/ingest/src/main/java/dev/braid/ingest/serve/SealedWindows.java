@@ -19,11 +19,11 @@ import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
-import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -166,17 +166,15 @@ public final class SealedWindows {
                 : arrivals.arrivedBy(read.window + read.lateness, read.window, read.stream);
         if (late == null) return false;
         for (Entry entry : late) if (!seal.batches().contains(entry.label().key())) entries.add(entry);
-        List<Label> covering = seal.missing().isEmpty() ? List.of() : covering(read.window, seal, entries);
-        int missing = missingSources(read, seal, covering);
+        SortedMap<SourceId, List<Absences.Stretch>> gaps = gaps(read, seal, entries);
+        // A source that was given up on is not missing from a window that has waited until its batches came.
+        int missing = (int) (read.lateness == 0 ? seal.missing() : gaps.keySet())
+                .stream().filter(source -> source.countsIn(read.stream)).count();
         Consumer<List<LateRows>> goOn = arrived -> load(
                 read,
                 read.wanted == Wanted.ARRIVALS ? List.of() : entries,
                 new SealedWindow(
-                        read.window,
-                        List.of(),
-                        tooLate(read, arrived),
-                        missing,
-                        absences(read, seal, covering, arrived)));
+                        read.window, List.of(), tooLate(read, arrived), missing, absences(read, gaps, arrived)));
         if (read.wanted == Wanted.BATCHES) goOn.accept(List.of());
         else
             arrivals.read(
@@ -189,52 +187,30 @@ public final class SealedWindows {
     }
 
     /** A placeholder covers its time too. The shard that has those rows says whether they are missing. */
-    private List<Label> covering(long window, Seal seal, List<Entry> entries) {
-        Stream<Entry> placeholders = store.batchesIn(window).stream()
+    private SortedMap<SourceId, List<Absences.Stretch>> gaps(Read read, Seal seal, List<Entry> entries) {
+        if (seal.missing().isEmpty()) return Collections.emptySortedMap();
+        Stream<Entry> placeholders = store.batchesIn(read.window).stream()
                 .filter(entry -> Placeholder.is(entry.label())
                         && seal.batches().contains(entry.label().key()));
-        return Stream.concat(entries.stream(), placeholders).map(Entry::label).toList();
+        return MissingSources.gaps(
+                read.window,
+                seal,
+                Stream.concat(entries.stream(), placeholders).map(Entry::label).toList());
     }
 
-    /** A source that was given up on is not missing from a window that has waited until its batches came. */
-    private static int missingSources(Read read, Seal seal, List<Label> covering) {
-        List<SourceId> givenUpOn = seal.missing().stream()
-                .filter(source -> source.countsIn(read.stream))
-                .toList();
-        if (read.lateness == 0) return givenUpOn.size();
-        return MissingSources.among(givenUpOn, covering, read.window, _ -> true).size();
-    }
-
-    private static Absences absences(Read read, Seal seal, List<Label> covering, List<LateRows> arrived) {
-        if (read.wanted == Wanted.ARRIVALS || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
-        var covered = new TreeMap<SourceId, List<Absences.Stretch>>();
-        for (SourceId source : seal.missing()) if (source.countsIn(read.stream)) covered.put(source, new ArrayList<>());
-        for (Label label : covering) {
-            if (covered.get(label.source()) instanceof List<Absences.Stretch> its)
-                its.add(new Absences.Stretch(label.source().name(), label.from(), owesNothingUntil(label, covering)));
-        }
-        var gaps = new ArrayList<Absences.Stretch>();
-        covered.forEach((source, its) -> gaps.addAll(
-                new Absences.Stretch(source.name(), Windows.startMillis(read.window), Windows.endMillis(read.window))
-                        .without(its)));
+    private static Absences absences(
+            Read read, SortedMap<SourceId, List<Absences.Stretch>> gaps, List<LateRows> arrived) {
+        if (read.wanted == Wanted.ARRIVALS || (gaps.isEmpty() && arrived.isEmpty())) return Absences.NONE;
         return new Absences(
-                gaps,
+                gaps.entrySet().stream()
+                        .filter(each -> each.getKey().countsIn(read.stream))
+                        .flatMap(each -> each.getValue().stream())
+                        .toList(),
                 arrived.stream()
                         .map(LateRows::batch)
                         .map(batch ->
                                 Absences.Stretch.ofBatch(batch.source(), batch.from(), batch.until(), batch.last()))
                         .toList());
-    }
-
-    /** After its last batch, a source owes nothing until its next run. */
-    private static long owesNothingUntil(Label batch, List<Label> ofItsWindow) {
-        if (!batch.last()) return batch.until();
-        return ofItsWindow.stream()
-                .filter(later ->
-                        later.source().equals(batch.source()) && later.from() >= batch.until() && !later.equals(batch))
-                .mapToLong(Label::from)
-                .min()
-                .orElse(Long.MAX_VALUE);
     }
 
     /** Those of some late rows that their own windows have done without. */
