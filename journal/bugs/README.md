@@ -131,6 +131,8 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 ## No wait for a source outlasts its lease, and the missing are counted rightly
 
 - [backlog-passes-for-a-cut](backlog-passes-for-a-cut.md)
+- [newcomer-stays-missing](newcomer-stays-missing.md)
+- [gap-renews-lease-twice](gap-renews-lease-twice.md)
 - [caught-up-probe-stays-missing](caught-up-probe-stays-missing.md) ([script](../../checks/regressions/late-rows/caught-up-probe-stays-missing.md))
 - [dead-node-keeps-table-seat-in-a-trial](dead-node-keeps-table-seat-in-a-trial.md)
 - [dead-probe-in-an-overload](dead-probe-in-an-overload.md)

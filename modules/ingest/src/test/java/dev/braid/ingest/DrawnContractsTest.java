@@ -26,9 +26,27 @@ class DrawnContractsTest {
 
     @TestFactory
     Stream<DynamicTest> theSiteWaitsAsTheManualSays() {
+        return draws(seeds(100), false);
+    }
+
+    /** Each uses all that its word allows, and at one moment: it slows down just as the path to its node fails. */
+    @TestFactory
+    Stream<DynamicTest> alsoForSourcesWithSlowClocksAndFailingPaths() {
+        return draws(seeds(30), true);
+    }
+
+    @TestFactory
+    Stream<DynamicTest> aGapStartsALeaseAgainOnlyOnceAfterAnOutage() {
+        return draws(LongStream.of(301171, 302339, 305810), false);
+    }
+
+    private static LongStream seeds(long usualCount) {
         long first = Long.getLong("ingest.firstSeed", 1);
-        return LongStream.range(first, first + Long.getLong("ingest.seeds", 100))
-                .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Draw(seed).run()));
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", usualCount));
+    }
+
+    private static Stream<DynamicTest> draws(LongStream seeds, boolean atTheLimits) {
+        return seeds.mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> new Draw(seed, atTheLimits).run()));
     }
 
     private static final class Draw {
@@ -40,11 +58,15 @@ class DrawnContractsTest {
         /** Their windows wait for seconds anyway, which hides a wait that is too short. */
         private final boolean hasSeldomSources;
 
+        private final boolean atTheLimits;
+        private final Set<PacedSource> losingAPath = new HashSet<>();
+
         private WaitingRule.Trouble trouble = WaitingRule.Trouble.NONE;
         private String fault = "no fault";
         private long stalledUntilMillis;
 
-        Draw(long seed) {
+        Draw(long seed, boolean atTheLimits) {
+            this.atTheLimits = atTheLimits;
             this.seed = seed;
             site = new TestSite(seed);
             random = site.world.forkRandom();
@@ -70,7 +92,8 @@ class DrawnContractsTest {
                 after(random.nextLong(EVENTFUL_MILLIS), () -> interrupt(run));
             if (random.nextBoolean()) carryLateRows(100);
             site.run(random.nextLong(EVENTFUL_MILLIS));
-            strike();
+            if (atTheLimits) cutPaths();
+            else strike();
             long last = site.run(EVENTFUL_MILLIS + 15_000).window();
             assertThat(site.world.runUntil(() -> site.windows().containsKey(last), Duration.ofSeconds(100)))
                     .as("%s: the windows close", this)
@@ -102,14 +125,20 @@ class DrawnContractsTest {
             long most = hasSeldomSources && stream.graceMillis() > 1000 && random.nextBoolean()
                     ? Math.min(stream.graceMillis() - 500, 5000)
                     : declared.spanMillis();
-            long[] pace = {most};
+            long[] pace = {atTheLimits ? random.nextLong(100, most) : most};
             var run = new PacedSource(site, stream.name(), name, random.nextInt(3))
-                    .declaring(declared.failoverMillis(), declared.spanMillis())
-                    .every(() -> {
-                        if (random.nextInt(30_000) < pace[0])
-                            pace[0] = random.nextBoolean() ? most : random.nextLong(100, most);
-                        return pace[0];
-                    });
+                    .declaring(declared.failoverMillis(), declared.spanMillis());
+            run.every(() -> {
+                if (random.nextInt(30_000) < pace[0])
+                    pace[0] = random.nextBoolean() ? most : random.nextLong(100, most);
+                if (losingAPath.remove(run)) {
+                    after(1, run::cutFromItsNode);
+                    pace[0] = declared.spanMillis();
+                }
+                return pace[0];
+            });
+            if (atTheLimits && (name.hashCode() + seed) % 2 == 0)
+                run.slowBy(Math.min(stream.graceMillis(), 500) / 2 - 10);
             if (waits) run.waitingForReceipts();
             run.stall(stalledUntilMillis - site.world.millis());
             runs.add(run.startAt(phase));
@@ -137,6 +166,12 @@ class DrawnContractsTest {
             var batch = TestSite.batch("late-rows-" + new UUID(0, cuts), start, start + 500, true, 1);
             site.send(random.nextInt(3), TestSite.STREAM, batch, _ -> {});
             if (cuts > 0) after(250, () -> carryLateRows(cuts - 1));
+        }
+
+        private void cutPaths() {
+            fault = "paths of single sources";
+            for (PacedSource run : runs)
+                if (random.nextInt(3) == 0) after(random.nextLong(EVENTFUL_MILLIS), () -> losingAPath.add(run));
         }
 
         private void strike() {
@@ -181,6 +216,7 @@ class DrawnContractsTest {
                     stream.failoverGraceMillis(),
                     run.declaration.failoverMillis(),
                     run.declaration.spanMillis(),
+                    run.slowMillis,
                     run.sent.getFirst().receipt.openFromMillis(),
                     crashed.contains(run),
                     run.sent.stream()

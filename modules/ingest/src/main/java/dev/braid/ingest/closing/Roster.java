@@ -563,13 +563,13 @@ public final class Roster {
         if (progress > before) {
             if (isLive) source.budget.advance(before, progress, batch.until() - batch.from(), nowMillis);
             source.lease.renew();
-        } else if (isLive && availability.queueMillis() > grace / 5) {
+        } else if (isLive) {
             // The batch that is owed may be timing out in one queue after another, while later ones get through.
-            source.lease.renew();
-        } else if (isLive && gapMillis > 0 && gapMillis <= grace + source.lease.spanMillis()) {
+            if (availability.queueMillis() > grace / 5) source.lease.renew();
             // TCP has probably yet to send the one before it again. That may never come, so each gap counts once.
-            if (source.overtakenMillis != progress) source.lease.renew();
-            source.overtakenMillis = progress;
+            boolean overtakes = gapMillis > 0 && gapMillis <= grace + source.lease.spanMillis();
+            if (overtakes && source.overtakenMillis != progress) source.lease.renew();
+            if (overtakes) source.overtakenMillis = progress;
         }
     }
 

@@ -22,6 +22,7 @@ public record WaitingRule(List<Run> runs, Trouble trouble) {
             long failoverGrace,
             long failover,
             long span,
+            long slowClock,
             long openFrom,
             boolean crashes,
             List<Batch> batches) {
@@ -92,7 +93,8 @@ public record WaitingRule(List<Run> runs, Trouble trouble) {
         long due = reached + run.span,
                 owedSince = Math.max(run.grace > SECOND ? reached + run.grace : due, lastAtWork(run));
         long start = Math.max(Math.max(windowEnd, due - run.grace / 2), lastAtWork(run));
-        long end = Math.max(Math.max(start + run.lease(), due + HEADS_UP), mostAreHeardAfter(owedSince));
+        long end =
+                Math.max(Math.max(start + run.lease(), due + run.slowClock + HEADS_UP), mostAreHeardAfter(owedSince));
         boolean isTroubled =
                 trouble.from <= Math.max(end, heldUntil) && trouble.until + run.failoverGrace >= run.until();
         if (!isTroubled) return end;
