@@ -54,7 +54,7 @@ Seed 101155, one of the next 1,500, found another. A source that used a grace of
 Seeds 200965 and 201434, of the next 2,400, found a third. A probe restarted within the window of its crash, and the lease for its gap ended before its new run's next batch was due. The lease now starts by the newest batch in the window.
 Three more failed because the model didn't allow for trouble that begins while a window waits for others.
 
-At 583111f9 an earlier form of the draw failed 2 of its first 100 seeds. With all fixes, 10,000 fresh seeds from 300001 had no late batch and no wrong count. Three closed a window later than the model and its 300 ms of slack allow, all after an outage: 301171 by 2 ms, 302339 by 256 ms and 305810 by 492 ms. None has been traced.
+At 583111f9 an earlier form of the draw failed 2 of its first 100 seeds. With all fixes, 10,000 fresh seeds from 300001 had no late batch and no wrong count. Three closed a window later than the model and its 300 ms of slack allow, all after an outage: 301171 by 2 ms, 302339 by 256 ms and 305810 by 492 ms. They had [one cause](bugs/gap-renews-lease-twice.md), which is fixed.
 
 ## What it costs
 
@@ -68,7 +68,7 @@ From a window's end until it is given up on, by the rule's arithmetic, for a pro
 | 500 ms and no span | 1 s | 1 to 1.75 s |
 | Nothing | 10 s | 10 to 10.75 s |
 
-The most is for a probe whose last batch ended just before the window did. With a quarter of a second of distance, the fourth row then touches the deadline. It has not been measured at full size.
+The most is for a probe whose last batch ended just before the window did. With a quarter of a second of distance, the fourth row then touches the deadline. [The cost at full size](cost-of-the-contract.md) shows why no shorter lease will do.
 
 An undeclared source that sends every 5 s on a stream with the default grace holds windows for about 40 s before it gets only its grace, where it was 15. It does so again once two members have restarted. `status` names it after three batches.
 
@@ -92,10 +92,8 @@ The second must give the window within 2 s, and the first must not give it witho
 **A site's only probe** ([script](../checks/regressions/late-rows/known-n26-only-probe-dies.md)). In one history it loses power, and in the other the site's uplink to it is cut for four minutes. Again the nodes see the same. The second is an outage of all the site's sources, which must lose no row, so both wait.
 `leave_out_after` ends that wait for a query that prefers it.
 
-A process that dies on a live machine does differ, since its connections are closed. That evidence has not been tried. The gateway would have to know which sources each lasting connection has carried. It would not change the second script, whose probe keeps no connection.
+A process that dies on a live machine does differ, since its connections are closed. But [a live one closes them too](cost-of-the-contract.md#a-closed-connection). It would not change the second script either, whose probe keeps no connection.
 
 **An undeclared probe's 10 s** stay. 5.5 s would cover one failover, but not a probe that two cuts follow (`ChasedProbeTest`), nor a stall of 6 to 10 s, which 0.7 rides out. A stream can set `failover_grace`.
 
 **A site whose clock is ahead.** In seed 5671 of the simulator, a whole trio started under clocks that were 6 s fast. A probe that had been given up on then never seemed to reach the present, so it was not awaited again, and a window lacked its rows and counted nobody missing. Its clock is not within half a grace of the site's, which the promise needs.
-
-**By reading,** a query with lateness still counts as missing a source that was given up on in the window in which it began. From the seal alone, its first batch looks like one that overtook another.

@@ -25,6 +25,49 @@ The checker's batches end on a grid of 250 ms, so its deaths hold a window for 1
 
 The commits differ by more than closing, and the larger nodes are not traced. The fix stays, since the old guess lost sound probes' rows. A probe that declares its span pays nothing.
 
-## What to try
+## No shorter lease keeps the promise
 
-A lease adds the span, the grace and the failover time. The grace allows for the path and the clock, which an undeclared source's spare part of a second may cover too. Taking the larger of those two would need the model's word that a probe which slows to once a second, with a slow clock and a failover, is still on time.
+0.7 and today's manual promise the same: one failed node or link makes no source late that keeps its word. That word has three allowances, and nothing forbids using them at once.
+
+| The source may | Time |
+| --- | --- |
+| End its next batch a second after the last | 1,000 ms |
+| Have a clock that is slow by half a `grace` | 250 ms |
+| Offer that batch to a node that it can't reach, and only then to a second | 500 ms, as declared |
+
+0.7 also said that such a source's death holds a window for 1 s. It could not keep both, and [broke the first](bugs/probe-that-slows-to-once-a-second-is-late.md). Here are the two histories. In both, a probe has sent four times a second by a right clock, and its last batch ended 5 ms before the window.
+
+1. Its machine then loses power.
+2. It slows to once a second, its clock is set back by 245 ms, and its path to one node fails. The batch with the window's last rows reaches another node 1,740 ms after the window's end.
+
+Until then every node has had the same bytes at the same times. The second must not be sealed sooner, so the first can't be. `ClosingContractTest.aDeathHoldsAWindowOnlyAsLongAsASoundSourceMayTake` plays both, and both are sealed between 1,740 and 1,790 ms.
+
+The model had drawn neither slow clocks nor single paths that fail, so it would have passed a shorter lease. `DrawnContractsTest` now draws sources that slow down just as their path fails. We then built [three shorter leases](../experiments/shorter-leases):
+
+| Lease | Longest wait, ms | Seeds of 100 with late rows | The two histories |
+| --- | --- | --- | --- |
+| Today's | 1,750 | 0 | Passes |
+| The larger of span and `grace`, not their sum | 1,500 | 3 | Late |
+| The clock is as slow as the last batch showed, and 100 ms | 1,600 | 0, since the model's clocks don't step | Late |
+| A source that has been quick may slow down or fail over, but not both, while the trio is sound | 1,250 | 3 | Late |
+
+We had expected the second to be free. But the half `grace` is not spare: a probe that always sends once a second needs it, by its clock alone.
+The last would give the checker's probes 0.7's delay exactly. It is also the old guess again, with a rarer trigger, and a path from one probe to one node fails unseen by any member.
+
+So the time can only come from a stronger word, which is what `Braid-Span-Ms` is.
+
+## A closed connection
+
+A process that is killed on a live machine has its connections closed, so that might end its lease. We [compared](../experiments/shorter-leases/closed-connection.py) what a server sees of a killed sender and of one that closes its connection and goes on. It is the same orderly end, in the same TCP state.
+
+The word doesn't forbid closing. Proxies do it after so many requests, and pools when a connection has idled, which is just when a probe slows down. So add a close to both histories above, and they are still alike. We built no rule on it.
+It would also have gained little. In `everyday`, two thirds of the silences are probes that come back, and a power loss closes nothing.
+
+## What follows the wait
+
+After the seal, `anomalies` needs about 190 ms and `worst_prefixes` 440. Both have [done their work](early-work.md) by then, and only digests travel. But `worst_prefixes` is [ranked first](rank-first.md), so its digests go from the regions to the ranking, back to the regions, to the merge, and on to the consoles: four legs of about 100 ms.
+
+They need only two. A region could tell the merge "this is my frame, if the winners are those that I assumed" as soon as its own sites are sealed, and the merge could check that against the ranking's digest. That would leave about 240 ms, so the longest wait would end just at the deadline.
+It was not built. Such a word lets a window out past the region's hold and pledge, on which [leaving out a site](suspension.md) rests, so it needs that proof again. Until then `rank_first = 'off'` takes the two legs, for four times the bytes.
+
+The exception in the guarantees therefore stays.
