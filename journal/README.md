@@ -171,6 +171,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [audit-0.3](audit-0.3.md), [audit](audit.md), [audit-0.5](audit-0.5.md) | Every promise, checked from outside, with every run |
 | [figures-0.6](figures-0.6.md) | What the fixes since 0.5 cost |
+| [slowest-windows](slowest-windows.md) | Where the slowest windows of 180 nodes lose their time, beyond the wait for a dead probe |
 | [the-number](the-number.md) | Why the lab's 180 nodes collapsed, and where an everyday node's CPU and memory go |
 | [figures-0.7](figures-0.7.md) | 0.7 against 0.6 on a quiet machine, the targets it misses, and what a start costs |
 | [figures-0.5](figures-0.5.md), [figures-0.4](figures-0.4.md) | Every run behind the figures of 0.5, with Flink and Kafka beside them; those of older releases |
