@@ -417,14 +417,21 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             world.runFor(Duration.ofMillis(5000 - world.millis() % 1000 + 100 * tenth));
             List<Long> old = feeds().stream().map(Query::id).toList();
             request("DELETE queries/q", "");
+            long asked = Windows.of(world.millis());
             long first = submit(table(0));
             run(4);
             assertThat(feeds()).hasSameSizeAs(old).allSatisfy(feed -> {
                 assertThat(feed.id()).isNotIn(old);
                 assertThat(feed.inputFromWindow()).isEqualTo(first);
                 assertThat(feed.tables())
+                        .isEqualTo(cluster.catalog().queries().stream()
+                                .filter(query -> query.name().equals("q") && query.isOpen())
+                                .findFirst()
+                                .orElseThrow()
+                                .tables())
                         .extracting(use -> use.table().firstWindow())
-                        .containsOnly(first);
+                        .singleElement()
+                        .isIn(asked, first);
             });
         }
     }

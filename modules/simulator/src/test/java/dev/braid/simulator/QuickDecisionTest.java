@@ -130,6 +130,19 @@ class QuickDecisionTest extends OutageScenario {
         assertThat(sites).allMatch(site -> leavesOut(cluster.catalog(), site));
     }
 
+    @Test
+    void aDropDoesNotWaitForTheNodesNextReports() {
+        start(1, SITES, SQL);
+        for (String name : List.of("recent", "recent_slow")) {
+            untilJustAfterTheReports();
+            send("s0-1", "DELETE queries/" + name, "");
+            Predicate<Catalog> isOpen = catalog ->
+                    catalog.queries().stream().anyMatch(query -> query.name().equals(name) && query.isOpen());
+            assertThat(millisUntil(isOpen.negate())).isLessThan(1500);
+            run(3);
+        }
+    }
+
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("decisions.seeds", 2)).map(n -> n + Long.getLong("decisions.first", 0));
     }

@@ -71,6 +71,10 @@ public final class Reporter {
 
     public void follow(ClusterState newer) {
         boolean newPlacer = state == null || !state.placer().equals(newer.placer());
+        long known = state == null ? 0 : state.catalog().version();
+        // A drop may wait long for silent consoles, so it gets one prompt report, and not one at every beat.
+        boolean isHeld =
+                newer.handovers().stream().anyMatch(handover -> handover.urgent() && handover.sinceVersion() > known);
         state = newer;
         reportBuilder.follow(newer);
         periodNanos = ReportGroups.periodNanos(newer.topology());
@@ -87,7 +91,7 @@ public final class Reporter {
             detailedNanos = loop.nanos() - 2 * periodNanos;
             reportBuilder.repeatAllLinks();
         }
-        if (newPlacer || reportBuilder.isAwaited()) loop.defer(() -> report(true));
+        if (newPlacer || isHeld || reportBuilder.isAwaited()) loop.defer(() -> report(true));
         if (!watchingSeats) watchSeats();
     }
 
