@@ -6,6 +6,8 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.simulator.client.Console;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +143,23 @@ class QuickDecisionTest extends OutageScenario {
             assertThat(millisUntil(isOpen.negate())).isLessThan(1500);
             run(3);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            because =
+                    "Consoles may have had the last windows with that site's rows, which its trio gives only once it has merged",
+            with = "waiting for window")
+    void afterAllPowerWasLostNoQueryWaitsForTheSlowestMachine() {
+        startFormed(1, SITES);
+        String site = bystanders().getFirst();
+        world.machines().forEach(Machine::losePower);
+        run(5);
+        world.machines().stream()
+                .filter(machine -> !machine.name().equals(site + "-2"))
+                .forEach(Machine::start);
+        run(40);
+        assertThat(consoles).noneMatch(Console::isLagging);
     }
 
     static LongStream seeds() {
