@@ -347,6 +347,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [late-report-fails-suspension](late-report-fails-suspension.md)
 - [late-resume-empties-regional-table](late-resume-empties-regional-table.md)
 - [leave-out-after-replaced](leave-out-after-replaced.md)
+- [new-placer-counts-its-own-cut-as-a-sites-silence](new-placer-counts-its-own-cut-as-a-sites-silence.md) ([script](../../checks/regressions/sites/new-placer-counts-its-own-cut-as-a-sites-silence.md))
 - [new-site-borrows-retired-nodes](new-site-borrows-retired-nodes.md) ([script](../../checks/regressions/sites/new-site-borrows-retired-nodes.md))
 - [new-site-brings-back-suspended-rows](new-site-brings-back-suspended-rows.md)
 - [new-site-is-left-out-as-silent](new-site-is-left-out-as-silent.md) ([script](../../checks/regressions/sites/new-site-is-left-out-as-silent.md))

@@ -74,6 +74,28 @@ class QuickDecisionTest extends OutageScenario {
     }
 
     @Test
+    void aNewPlacerDoesNotCountItsOwnCutAsTheSilenceOfTheFormersSite() {
+        start(2, 7, SQL.replace("slowest WITH (leave_out_after = '2 s')", "slowest WITH (leave_out_after = '12 s')"));
+        run(35);
+        NodeId former = cluster.placers().getFirst();
+        String site = placersSite();
+        NodeId next = cluster.catalog().members().stream()
+                .filter(member -> !member.equals(former))
+                .findFirst()
+                .orElseThrow();
+        Runnable heal = cut(cluster.topology.node(next).site());
+        run(8);
+        heal.run();
+        heal = cut(site);
+        run(7);
+        heal.run();
+        run(15);
+        assertThat(cluster.placers()).containsExactly(next);
+        assertThat(deliveries.of("slowest").values())
+                .noneMatch(window -> window.leftOutSites().contains(site));
+    }
+
+    @Test
     void aPlacerThatFailsAloneLeavesItsSiteCountedAndAShortStallKeepsItsPost() {
         startFormed(3, SITES);
         NodeId placer = cluster.placers().getFirst();

@@ -93,9 +93,14 @@ public final class PlacerElection {
         return recent(member) != null;
     }
 
-    /** For how long this node had missed a site, if it has just taken over from a placer there. Otherwise 0. */
+    /**
+     * For how long a site is known to have been silent, if this node has just taken over from a placer there. Otherwise 0. That is the time which
+     * most members had to wait. This one may have missed it for longer only because it was cut off itself.
+     */
     public long silenceOf(String site) {
-        return watch != null && watched != null && watched.site().name().equals(site) ? watch.missedNanos() : 0;
+        return watch != null && watched != null && watched.site().name().equals(site)
+                ? Math.min(watch.missedNanos(), watched.patienceNanos())
+                : 0;
     }
 
     public void tick() {
