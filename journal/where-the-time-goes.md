@@ -1,6 +1,7 @@
 # Where the time goes
 
 390 one-core machines held 9.5 million rows a second in [the first run](#the-first-table). [After the big changes](#after-the-big-changes) they keep up with 19.8 million, but a busy console site makes 4 to 6% of the windows late. [Four longer runs](#four-runs-at-the-peak) at that load did no better: any trio with two slow machines makes every window late.
+[The later runs at full size](at-full-size.md) have the newest table.
 
 ## The question
 
