@@ -46,6 +46,9 @@ public final class Machine {
     /** What its loop is charged. Unless that is nothing, the machine has one core, which the loop and offloaded work share. */
     public CpuCosts costs = CpuCosts.FREE;
 
+    /** The share of that core which its host withholds. It stretches all that is charged, and counts as load but not as CPU time. */
+    public double withheld;
+
     /** What its program is told. More cores let that start more loops, and make nothing faster. */
     public Hardware hardware;
 

@@ -197,8 +197,9 @@ final class VirtualProcess implements Loop, Network {
         });
     }
 
-    void charge(long nanos) {
-        if (nanos == 0) return;
+    void charge(long cpuNanos) {
+        if (cpuNanos == 0) return;
+        long nanos = (long) ((double) cpuNanos / (1 - machine.withheld));
         busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + nanos;
         usedNanos += nanos;
         machine.chargedNanos += nanos;
