@@ -18,6 +18,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.link.Link;
 import dev.braid.platform.Loop;
@@ -123,6 +124,11 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                 new Kept(checkpoint.partition(), checkpoint.window()), _ -> new HashSet<>(checkpoint.holders()));
         if (disks.stream().anyMatch(node -> rig.machine(node).isUp())) disks.add(self);
         return disks.contains(self);
+    }
+
+    @Override
+    public FrameStreams.Strain strain() {
+        return rig.strained.contains(self) ? FrameStreams.Strain.SLOW : FrameStreams.Strain.NONE;
     }
 
     @Override

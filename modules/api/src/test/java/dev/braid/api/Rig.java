@@ -70,6 +70,9 @@ final class Rig {
     /** What a partition costs on a node, in each window. */
     ToLongBiFunction<Partition, NodeId> workNanos = (_, _) -> 5_000_000;
 
+    /** The nodes whose live work waits for a core. */
+    final Set<NodeId> strained = new HashSet<>();
+
     ToLongFunction<Partition> inputBytes = _ -> 1000;
     ToIntFunction<Partition> limitPercent = _ -> 0;
 

@@ -25,6 +25,18 @@ public interface FrameStreams {
      */
     Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink);
 
+    /** Says how short of CPU this node is. Among the senders of one site, subscribers ask the least strained first. */
+    default void strain(Strain strain) {}
+
+    /** Sent by ordinal. */
+    enum Strain {
+        NONE,
+        /** Its frames come a good part of a window after they could. */
+        SLOW,
+        /** It can't keep up. */
+        SWAMPED
+    }
+
     /** Finds what this node can send. */
     interface Publisher {
         /** Called when a key gets its first subscriber. After null, the overlay asks again before long. */

@@ -55,7 +55,7 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         survey = new Survey(platform, links, geography, picker, relayBytesPerSecond);
         messages = new Messages(platform, links, geography);
         publications = new Publications(platform, links, geography);
-        subscriptions = new Subscriptions(platform, links);
+        subscriptions = new Subscriptions(platform, links, geography);
         links.listen(survey.relay());
         scheduleTick();
     }
@@ -163,6 +163,11 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     @Override
     public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
         return subscriptions.subscribe(key, from, senders, sink);
+    }
+
+    @Override
+    public void strain(Strain strain) {
+        publications.strain(strain);
     }
 
     @Override

@@ -30,6 +30,8 @@ final class Traffic {
 
     final Map<String, Long> keptFrom = new HashMap<>();
 
+    final Map<String, Integer> windowsBehind = new HashMap<>();
+
     /** Streams made from now on get their frames up to this much later, as those of real stages do. */
     int staggerMillis;
 
@@ -182,7 +184,9 @@ final class Traffic {
         }
 
         void answer() {
-            while (!stuck.contains(node) && !unanswered.isEmpty() && unanswered.first() < window(key)) {
+            while (!stuck.contains(node)
+                    && !unanswered.isEmpty()
+                    && unanswered.first() < window(key) - windowsBehind.getOrDefault(node, 0)) {
                 long window = unanswered.pollFirst();
                 byte[] frame = frame(key, window);
                 if (liars.contains(node)) frame[0]++;

@@ -33,6 +33,7 @@ import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.LoadShedder;
 import dev.braid.replica.resources.MemoryBudget;
+import dev.braid.replica.resources.StrainMeter;
 import dev.braid.replica.resources.WorkMeter;
 import dev.braid.replica.run.Combiners;
 import dev.braid.replica.run.InputBudget;
@@ -116,6 +117,7 @@ public final class ReplicaHost implements Replicas {
     private final Map<Long, String> doomed = new HashMap<>();
     private List<QueryCode> runningCode = List.of();
     private boolean beating;
+    private final StrainMeter strainMeter = new StrainMeter();
 
     public ReplicaHost(
             Platform platform,
@@ -284,6 +286,11 @@ public final class ReplicaHost implements Replicas {
         return warnings;
     }
 
+    @Override
+    public FrameStreams.Strain strain() {
+        return strainMeter.strain();
+    }
+
     /** A new stage is taken to cost what the median one does here, since most of that is reading the site's rows. */
     @Override
     public int roomForSiteStages() {
@@ -403,7 +410,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void scheduleBeat() {
-        beating = !runningCode.isEmpty();
+        beating = !runningCode.isEmpty() || strain() != FrameStreams.Strain.NONE;
         if (beating) platform.loop().schedule(Beat.nanosToNext(platform.loop()), this::beat);
     }
 
@@ -413,7 +420,10 @@ public final class ReplicaHost implements Replicas {
         preparations.tidy();
         boolean changed = failures.retry(context.memory().freeBytes());
         changed |= heedSuspects();
-        if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
+        WorkMeter.Sample sample = context.meter().takeSample();
+        strainMeter.review(platform.loop().load(), Math.max(sample.slowestNanos(), ingest.readLagNanos()));
+        streams.strain(strain());
+        if (shedder.review(sample, ingest.readLagNanos(), runningCode)) {
             followShedder();
             changed = true;
         }

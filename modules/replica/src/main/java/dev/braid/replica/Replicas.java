@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.ingest.ExpiredWindows;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
@@ -118,6 +119,11 @@ public interface Replicas {
 
     /** Gives a version up on this node, now or when it comes, as if its work had failed here. For tests of what follows a failure. */
     default void fail(long query, String reason) {}
+
+    /** How long this node's live work has lately waited for a core. */
+    default FrameStreams.Strain strain() {
+        return FrameStreams.Strain.NONE;
+    }
 
     /** About how many more site stages, each with the later stages of its query, this node has the time for. */
     default int roomForSiteStages() {

@@ -7,6 +7,7 @@ import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
@@ -45,6 +46,7 @@ public record NodeReport(
         long version,
         long wallMillis,
         int loadPercent,
+        FrameStreams.Strain strain,
         boolean ready,
         boolean settled,
         List<NodeId> fenced,

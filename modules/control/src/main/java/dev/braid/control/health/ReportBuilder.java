@@ -193,6 +193,7 @@ public final class ReportBuilder {
                 version,
                 platform.loop().wallMillis(),
                 (int) Math.round(100 * platform.loop().load()),
+                replicas.strain(),
                 isIngestReady() && results.ready(),
                 settled,
                 fenced,

@@ -8,6 +8,7 @@ import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
@@ -32,7 +33,8 @@ final class ReportCodec {
         var out = new WireWriter()
                 .varint(report.version())
                 .varint(report.wallMillis())
-                .varint(report.loadPercent());
+                .varint(report.loadPercent())
+                .u8(report.strain().ordinal());
         out.bool(report.ready())
                 .bool(report.settled())
                 .list(report.fenced(), (to, node) -> to.text(node.name()))
@@ -99,6 +101,7 @@ final class ReportCodec {
         long version = in.varint();
         long wallMillis = in.varint();
         int loadPercent = Fields.readInt(in);
+        FrameStreams.Strain strain = in.oneOf(FrameStreams.Strain.values());
         boolean ready = in.bool();
         boolean settled = in.bool();
         List<NodeId> fenced = in.list(name -> new NodeId(name.text()));
@@ -137,6 +140,7 @@ final class ReportCodec {
                 version,
                 wallMillis,
                 loadPercent,
+                strain,
                 ready,
                 settled,
                 fenced,

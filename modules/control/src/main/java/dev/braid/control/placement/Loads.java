@@ -26,6 +26,9 @@ final class Loads {
     /** The load of ingest and consoles from which a member takes no replica, and that from which it gives up those that it has. */
     private static final double TIGHT_TO_JOIN = 0.4, TIGHT_TO_STAY = 0.6;
 
+    /** Two members take the probes and site stages of three, which their reports have yet to show when the third's replicas are placed. */
+    private static final double WITHOUT_A_MATE = 1.5;
+
     /** The mean over a region's trios at which those with consoles are tight, since some sites get twice the mean. */
     private static final double TIGHT_ROWS_PER_CORE = 50_000;
 
@@ -85,8 +88,8 @@ final class Loads {
     /** By what the node reported, ingest and all, and by the replicas that have come or gone since. */
     private final Map<NodeId, Double> busy = new HashMap<>();
 
-    /** What ingest and consoles take of the nodes that do both, now or at the declared peak. */
-    private final Map<NodeId, Double> consoleMembers = new HashMap<>();
+    /** What all but their replicas will take of the members that have more to do than a share of ingest, now or at the declared peak. */
+    private final Map<NodeId, Double> burdened = new HashMap<>();
 
     Loads(PlacementInput facts) {
         this.facts = facts;
@@ -110,9 +113,14 @@ final class Loads {
                     if (!spared) continue;
                     boolean declared =
                             rows >= TIGHT_ROWS_PER_CORE * facts.host(member).cores();
-                    consoleMembers.put(member, declared ? 1 : busy.getOrDefault(member, 0.0));
+                    burdened.put(member, declared ? 1 : busy.getOrDefault(member, 0.0));
                 }
         }
+        for (Trio trio : topology.trios())
+            if (trio.members().stream()
+                    .anyMatch(member -> facts.condition(member).leavesWorkToOthers()))
+                for (NodeId member : trio.members())
+                    burdened.merge(member, WITHOUT_A_MATE * busy.getOrDefault(member, 0.0), Math::max);
         // What is left of a trio member's load without its replicas is ingest, which a stage there would slow.
         crowding.replaceAll((member, guess) ->
                 Math.max(guess, INGEST_STEP * Math.floor(busy.getOrDefault(member, 0.0) / INGEST_STEP)));
@@ -178,11 +186,16 @@ final class Loads {
 
     /** Whether its ingest and consoles leave a node little room. A replica's packets count as theirs, hence the two limits. */
     boolean isTight(NodeId node, boolean hasTheReplica) {
-        return consoleMembers.getOrDefault(node, 0.0) >= (hasTheReplica ? TIGHT_TO_STAY : TIGHT_TO_JOIN);
+        double load = burdened.getOrDefault(node, 0.0);
+        return hasTheReplica ? load >= TIGHT_TO_STAY : load >= TIGHT_TO_JOIN || wasShort(node);
+    }
+
+    private boolean wasShort(NodeId node) {
+        return facts.condition(node).cpu() != PlacementInput.Cpu.ENOUGH;
     }
 
     boolean hasRoom(NodeId node, Partition partition) {
-        return staysBelow(ROOMY, node, partition);
+        return staysBelow(ROOMY, node, partition) && !wasShort(node);
     }
 
     /** Whether it has room, or would keep a whole core idle, or would be no busier than each of some others is now. */

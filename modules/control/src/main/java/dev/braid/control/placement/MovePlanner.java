@@ -2,12 +2,14 @@ package dev.braid.control.placement;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.operators.plan.KeyRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ public final class MovePlanner {
 
     /** A joiner fetches the state, and while it catches up its producers send its input once more. */
     private static final double MILLIS_PER_MEGABYTE_OF_STATE = 0.25, MILLIS_PER_MEGABYTE_OF_INPUT = 20;
+
+    /** What a replica costs on a node that is short of CPU: windows wait for it, or for its trio's seals. */
+    private static final double RELIEF_MILLIS = 200;
 
     /** A move, and by how much it would cut the cost of its slot. */
     public record Improvement(Move move, double gainMillis) {}
@@ -186,11 +191,7 @@ public final class MovePlanner {
                 List<NodeId> present = layout.takeOut(slot);
                 var chooser = new NodeChooser(layout, slot, present);
                 NodeChooser.Choice best = chooser.chooseWithRoom(List.of());
-                Demand demand = layout.loads().demandOf(slot.partition());
-                double gain = chooser.costOfPresent()
-                        - best.costMillis()
-                        - MILLIS_PER_MEGABYTE_OF_STATE * demand.stateMegabytes()
-                        - MILLIS_PER_MEGABYTE_OF_INPUT * demand.inputMegabytes();
+                double gain = chooser.costOfPresent() - best.costMillis() - costOfMoving(slot);
                 boolean worthIt = best.nodes().size() == slot.copies()
                         && gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
                 String reason = "it costs " + Math.round(gain) + " ms less there";
@@ -199,6 +200,59 @@ public final class MovePlanner {
             }
         }
         return found;
+    }
+
+    /** Moves off nodes that are short of CPU, to those with room. The heaviest go first, and final replicas are too light to bother. */
+    public List<Move> reliefs() {
+        List<Slot> slots = facts.state().catalog().replicas().stream()
+                .filter(replica -> isShort(replica.node()))
+                .map(Replica::partition)
+                .distinct()
+                .sorted(Comparator.comparingDouble(
+                        partition -> -layout.loads().demandOf(partition).cores()))
+                .flatMap(partition -> running.stream()
+                        .filter(query -> query.id() == partition.query()
+                                && query.isOpen()
+                                && partition.stage() != query.finalStage())
+                        .flatMap(query -> layout.slotsOf(query, partition).stream()))
+                .toList();
+        var moves = new ArrayList<Move>();
+        for (Slot slot : slots) {
+            NodeId leaver = layout.nodesIn(slot).stream()
+                    .filter(this::isShort)
+                    .findFirst()
+                    .orElse(null);
+            if (leaver == null || !isSettled(slot) || isCovered(leaver, slot)) continue;
+            List<NodeId> present = layout.takeOut(slot);
+            List<NodeId> kept =
+                    present.stream().filter(node -> !node.equals(leaver)).toList();
+            NodeChooser.Choice best = new NodeChooser(layout, slot, kept).chooseWithRoom(kept);
+            boolean worthIt = best.nodes().size() == present.size()
+                    && best.costMillis() + costOfMoving(slot)
+                            < new NodeChooser(layout, slot, present).costOfPresent() + RELIEF_MILLIS;
+            settle(slot, present, worthIt ? best.nodes() : present, Move.Cause.IMPROVEMENT, leaver + " is short of CPU")
+                    .ifPresent(moves::add);
+        }
+        return moves;
+    }
+
+    /** Whether its twin and both of its mates make up for it. A move's catch-up would then delay windows more than it does. */
+    private boolean isCovered(NodeId weak, Slot slot) {
+        Stream<NodeId> mates = layout.topology().siteOf(weak).trios().stream()
+                .filter(trio -> trio.members().contains(weak))
+                .flatMap(trio -> trio.members().stream());
+        return Stream.concat(layout.nodesIn(slot).stream(), mates)
+                .allMatch(other -> other.equals(weak) || !facts.condition(other).leavesWorkToOthers());
+    }
+
+    private boolean isShort(NodeId node) {
+        return facts.condition(node).cpu() == PlacementInput.Cpu.SHORT;
+    }
+
+    private double costOfMoving(Slot slot) {
+        Demand demand = layout.loads().demandOf(slot.partition());
+        return MILLIS_PER_MEGABYTE_OF_STATE * demand.stateMegabytes()
+                + MILLIS_PER_MEGABYTE_OF_INPUT * demand.inputMegabytes();
     }
 
     /** Replicas that no slot wants, because the console sites have changed, once the slots have theirs. */

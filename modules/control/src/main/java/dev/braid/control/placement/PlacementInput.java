@@ -25,6 +25,13 @@ public record PlacementInput(
     /** Loads that differ by less are alike. */
     public static final double LOAD_NOISE = 0.1;
 
+    /** Whether a node's live work has had to wait for a core. */
+    public enum Cpu {
+        ENOUGH,
+        LATELY_SHORT,
+        SHORT
+    }
+
     /**
      * A node's fitness.
      *
@@ -41,8 +48,13 @@ public record PlacementInput(
             @Nullable String leaveBecause,
             boolean mustLeave,
             boolean cutOff,
-            double failures) {
-        static final Condition SOUND = new Condition(true, false, null, false, false, 0);
+            double failures,
+            Cpu cpu) {
+        static final Condition SOUND = new Condition(true, false, null, false, false, 0, Cpu.ENOUGH);
+
+        boolean leavesWorkToOthers() {
+            return !usable || cpu == Cpu.SHORT;
+        }
     }
 
     /**

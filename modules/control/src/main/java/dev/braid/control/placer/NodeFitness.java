@@ -51,6 +51,7 @@ public final class NodeFitness {
     private final ClusterView view;
     private final Incidents incidents;
     private final StragglerDetector stragglers;
+    private final StrainedNodes strained;
     private final Map<NodeId, Integer> slowSeconds = new HashMap<>();
     private final SortedMap<NodeId, Long> limpingSince = new TreeMap<>();
     private final SortedMap<NodeId, FailureScore> failureScores = new TreeMap<>();
@@ -62,6 +63,7 @@ public final class NodeFitness {
         this.view = view;
         this.incidents = incidents;
         stragglers = new StragglerDetector(view, catchUps);
+        strained = new StrainedNodes(loop, view);
         for (FailureScore score : store.state().failureScores()) failureScores.put(score.node(), score);
     }
 
@@ -74,6 +76,7 @@ public final class NodeFitness {
                     && failed.add(node.id())
                     && view.silentNanos(node.id()) < view.watchedNanos() + STARTING_NANOS) noteFailure(node.id());
         findLimpers(state);
+        strained.tick(state.topology());
     }
 
     /** Whether a node is to be taken for dead. */
@@ -131,7 +134,8 @@ public final class NodeFitness {
             FailureScore score = failureScores.get(node.id());
             // In steps, so that a fading score doesn't count as news.
             double failures = score == null ? 0 : Math.round(4 * score.scoreAt(view.millis())) / 4.0;
-            if (failures > 0 || !isUsable(node.id()))
+            PlacementInput.Cpu cpu = strained.cpuOf(node.id());
+            if (failures > 0 || !isUsable(node.id()) || cpu != PlacementInput.Cpu.ENOUGH)
                 conditions.put(
                         node.id(),
                         new PlacementInput.Condition(
@@ -140,7 +144,8 @@ public final class NodeFitness {
                                 leaveBecause(node.id()),
                                 isLost(node.id()) || store.state().draining().contains(node.id()),
                                 isCutOff(node.id()),
-                                failures));
+                                failures,
+                                cpu));
         }
         return conditions;
     }

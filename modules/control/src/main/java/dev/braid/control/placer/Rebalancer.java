@@ -101,12 +101,14 @@ final class Rebalancer {
             Move move = improvement.move();
             if (hasLasted(improvement)
                     && move.leavers().stream().noneMatch(arrivals::containsKey)
-                    && draft.moves.stream()
-                            .noneMatch(other ->
-                                    other.partition().equals(move.partition()) || other.reslices(move.partition()))
+                    && isAtRest(draft, move.partition())
                     && begin.test(move)) for (ReplicaId joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
         }
         found = List.of();
+    }
+
+    static boolean isAtRest(Draft draft, Partition partition) {
+        return draft.moves.stream().noneMatch(move -> move.partition().equals(partition) || move.reslices(partition));
     }
 
     /** Delays can be believed if nothing has broken or healed lately at the sites that a move leaves and joins. */

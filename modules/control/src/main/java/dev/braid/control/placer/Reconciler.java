@@ -47,6 +47,7 @@ final class Reconciler {
             List<Needed> resizes,
             List<Move> rehousings,
             List<Move> reinforcements,
+            List<Move> reliefs,
             List<ReplicaId> surplus) {}
 
     private record Backoff(int failures, long untilNanos) {}
@@ -152,6 +153,9 @@ final class Reconciler {
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
                         begin(state, draft, budget, needOfRedundancy(state, move), move);
+            if (!incidents.isStorm() && !incidents.isStrained())
+                for (Move move : ready.reliefs())
+                    if (Rebalancer.isAtRest(draft, move.partition())) begin(state, draft, budget, Need.OPTIONAL, move);
             if (state.catalog().version() == reviewedVersion
                     && state.catalog().replicas().equals(reviewedReplicas)
                     && draft.moves.isEmpty())
@@ -223,7 +227,8 @@ final class Reconciler {
             if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), needsRoom)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
         }
-        return new Plan(repairs, resizes, planner.rehousings(crowded), planner.reinforcements(), surplus);
+        return new Plan(
+                repairs, resizes, planner.rehousings(crowded), planner.reinforcements(), planner.reliefs(), surplus);
     }
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */

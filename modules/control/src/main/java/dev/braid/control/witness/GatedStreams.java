@@ -30,6 +30,11 @@ public final class GatedStreams implements FrameStreams {
         return streams.subscribe(key, from, senders, sink);
     }
 
+    @Override
+    public void strain(Strain strain) {
+        streams.strain(strain);
+    }
+
     private @Nullable Source open(Publisher publisher, StreamKey key, Outlet outlet) {
         StreamName name = StreamName.parse(key);
         if (name == null) return publisher.open(key, outlet);

@@ -23,7 +23,8 @@ public abstract class PacketChunk {
         REFUSAL,
         CLUSTER,
         PREPARING,
-        GUESSED_SYMBOL
+        GUESSED_SYMBOL,
+        STRAINED
     }
 
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */

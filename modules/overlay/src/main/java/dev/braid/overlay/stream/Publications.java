@@ -2,9 +2,11 @@ package dev.braid.overlay.stream;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams.Publisher;
+import dev.braid.overlay.FrameStreams.Strain;
 import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
+import dev.braid.overlay.packet.Note;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
@@ -14,6 +16,7 @@ import dev.braid.platform.Platform;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,12 +37,16 @@ public final class Publications {
     /** By the subscriber's node code and racer number. */
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
+    /** When each node that has subscribed since the strain began was last told of it. Those that spare this node subscribe no more. */
+    private final Map<NodeId, Long> toldOfStrainAt = new LinkedHashMap<>();
+
     private final SendBudget budget;
     private final Alarm reopen;
 
     private Publisher publisher = (_, _) -> null;
 
     private Set<NodeId> shunned = Set.of();
+    private Strain strain = Strain.NONE;
 
     public Publications(Platform platform, Links links, Geography geography) {
         loop = platform.loop();
@@ -66,9 +73,28 @@ public final class Publications {
         removeIf(subscriber -> nodes.contains(subscriber.node));
     }
 
+    public void strain(Strain changed) {
+        if (changed == strain) return;
+        strain = changed;
+        List<NodeId> told = List.copyOf(toldOfStrainAt.keySet());
+        toldOfStrainAt.clear();
+        told.forEach(this::tellOfStrain);
+        for (Subscriber subscriber : subscribers.values()) tellOfStrain(subscriber.node);
+    }
+
     public void tick() {
         long now = loop.nanos();
         removeIf(subscriber -> now - subscriber.heardAt() > LEASE_NANOS);
+        List.copyOf(toldOfStrainAt.keySet()).forEach(this::tellOfStrain);
+    }
+
+    private void tellOfStrain(NodeId node) {
+        long now = loop.nanos();
+        if (strain == Strain.NONE
+                || (toldOfStrainAt.get(node) instanceof Long at && now - at < StrainedSenders.WORD_NANOS / 3)) return;
+        toldOfStrainAt.put(node, now);
+        if (links.to(node) instanceof Link link)
+            link.send(Note.fleeting(Note.begin(PacketChunk.Type.STRAINED).u8(strain.ordinal()), loop));
     }
 
     private void subscribe(Link from, Demand demand) {
@@ -83,6 +109,7 @@ public final class Publications {
             subscriber = new Subscriber(links, from.id(), publication, demand, loop.nanos());
             subscribers.put(index, subscriber);
             meterRegionOf(from.id());
+            tellOfStrain(from.id());
             publication.add(subscriber);
             open(publication);
         }

@@ -42,21 +42,27 @@ final class SenderSet {
 
     /**
      * Asks senders from the best down until two keep up. Those that don't stay asked, so that they can come back, and
-     * a stand-in leaves only when two better ones have delivered lately.
+     * a stand-in leaves only when two better ones have delivered lately. For a swamped sender, one that has beaten it is enough.
      *
      * @param extra how many more to ask, because the stream is stuck
      */
     void review(long cursor, int extra, long now) {
         int keepingUp = 0;
         int proven = 0;
-        for (NodeId sender : senders) {
+        boolean betterHasNewest = false;
+        StrainedSenders.Order order = subscriptions.strained.order(senders);
+        for (NodeId sender : order.bestFirst()) {
+            boolean isSwamped = order.swamped().contains(sender);
             Racer racer = find(sender);
-            if (racer == null && keepingUp - RACERS < extra) racer = enlist(sender, cursor);
+            if (racer == null && keepingUp - (isSwamped ? 1 : RACERS) < extra) racer = enlist(sender, cursor);
             if (racer == null) continue;
-            if (proven >= RACERS && extra == 0 && now - racer.enlistedAt > LEAST_STAY_NANOS) dismiss(racer);
+            boolean mayLeave = now - racer.enlistedAt > LEAST_STAY_NANOS || subscriptions.strained.has(sender);
+            boolean isBeaten = isSwamped && betterHasNewest && !racer.hasShown(cursor - 1);
+            if ((proven >= RACERS || isBeaten) && extra == 0 && mayLeave) dismiss(racer);
             else if (racer.keepsUp(cursor)) {
                 keepingUp++;
                 if (racer.hasShown(cursor - 2)) proven++;
+                betterHasNewest |= racer.hasShown(cursor - 1);
             }
         }
     }

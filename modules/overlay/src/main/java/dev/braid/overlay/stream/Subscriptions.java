@@ -2,9 +2,11 @@ package dev.braid.overlay.stream;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams.Sink;
+import dev.braid.overlay.FrameStreams.Strain;
 import dev.braid.overlay.FrameStreams.Subscription;
 import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Layout;
+import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.packet.PacketChunk;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The receiving side of all streams. */
 public final class Subscriptions {
     final Heap.Room assemblies;
+    final StrainedSenders strained;
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
@@ -34,8 +37,9 @@ public final class Subscriptions {
     private final Metrics.Counter repairedFrames;
     private long nextRacer;
 
-    public Subscriptions(Platform platform, Links links) {
+    public Subscriptions(Platform platform, Links links, Geography geography) {
         loop = platform.loop();
+        strained = new StrainedSenders(loop, geography);
         assemblies = loop.heap().room(HeapUse.RECEIVED_FRAMES);
         this.links = links;
         wholeFrames = frames(platform.metrics(), "false");
@@ -53,6 +57,7 @@ public final class Subscriptions {
         links.read(PacketChunk.Type.DIGEST, this::readDigest);
         links.read(PacketChunk.Type.GONE, this::readGone);
         links.read(PacketChunk.Type.PREPARING, this::readPreparing);
+        links.read(PacketChunk.Type.STRAINED, this::readStrained);
         links.onRestart(this::restarted);
     }
 
@@ -71,6 +76,7 @@ public final class Subscriptions {
 
     public void tick() {
         long now = loop.nanos();
+        strained.tick();
         for (RacingSubscription race : races) race.tick(now);
     }
 
@@ -129,6 +135,11 @@ public final class Subscriptions {
 
     private void readPreparing(Link from, WireReader in) {
         if (readRacer(from, in) instanceof Racer racer) racer.race.beingPrepared();
+    }
+
+    private void readStrained(Link from, WireReader in) {
+        if (!strained.heard(from.id(), in.oneOf(Strain.values()))) return;
+        for (Racer racer : racers.values()) if (racer.sender.equals(from.id())) racer.race.settleSoon();
     }
 
     private @Nullable Racer readRacer(Link from, WireReader in) {

@@ -96,6 +96,11 @@ public final class FencedStreams implements FrameStreams {
         return subscription;
     }
 
+    @Override
+    public void strain(Strain strain) {
+        streams.strain(strain);
+    }
+
     private long limit(Partition partition, Token shown) {
         if (!(tokens.get(partition.query()) instanceof Token own)) return 0;
         if (shown.equals(own)) return Query.OPEN;
