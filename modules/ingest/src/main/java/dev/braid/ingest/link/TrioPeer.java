@@ -27,6 +27,8 @@ public final class TrioPeer {
     /** Silence beyond the round trip after which others stop deferring to a peer, and deem it failed. */
     private static final long QUIET_NANOS = 40_000_000, FAILED_NANOS = 600_000_000;
 
+    private static final long SLOW_DISK_NANOS = 250_000_000;
+
     private static final int MESSAGE_BYTES = 256 << 10;
 
     final PeerClock clock;
@@ -42,6 +44,8 @@ public final class TrioPeer {
     private boolean hurried;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
+    private boolean owesCopies;
+    private long copiesOwedSinceNanos;
     private long sessions;
     private OptionalLong closedNanos = OptionalLong.empty();
 
@@ -113,6 +117,18 @@ public final class TrioPeer {
     /** Whether it is worth waiting a moment for the peer. */
     public boolean isPrompt() {
         return status.storing() && !silentFor(QUIET_NANOS);
+    }
+
+    /** The same for what it has to sync first. A peer with a slow disk acknowledges messages as promptly as any. */
+    public boolean syncsPromptly() {
+        return isPrompt()
+                && (!owesCopies || loop.nanos() - copiesOwedSinceNanos < SLOW_DISK_NANOS + 4 * handler.syncNanos());
+    }
+
+    /** Notes when the oldest copy that it has yet to answer was stored here, if there is one. */
+    public void owesCopies(boolean any, long sinceNanos) {
+        owesCopies = any;
+        copiesOwedSinceNanos = sinceNanos;
     }
 
     public long roundTripNanos() {

@@ -355,7 +355,8 @@ public final class Agreement {
 
     /** Votes would cost two more syncs and four messages, so they wait a moment for a third member that has judged alike. */
     private boolean mayBecomeUnanimous(Instance instance) {
-        if (!instance.plain || instance.closingTicket == 0 || !peers.bothPrompt()) return false;
+        if (!instance.plain || instance.closingTicket == 0) return false;
+        for (TrioPeer peer : peers) if (!peer.syncsPromptly()) return false;
         for (Instance.Side side : instance.sides) {
             if (!side.plain || isInARound(side.reported)) return false;
             if (side.reported != null
@@ -424,7 +425,7 @@ public final class Agreement {
     private void retry(Instance instance) {
         if (!instance.anyPeerClosed()) return;
         long roundTrip = 0;
-        for (TrioPeer peer : peers) if (peer.isPrompt()) roundTrip = Math.max(roundTrip, peer.roundTripNanos());
+        for (TrioPeer peer : peers) if (peer.syncsPromptly()) roundTrip = Math.max(roundTrip, peer.roundTripNanos());
         int turns = rank() + members.size();
         if (isStanding(instance.state.promised()) && instance.own == null) turns = rank();
         else if (isStanding(instance.state.promised()) && instance.state.value() == null) turns = Math.max(1, rank());
@@ -442,10 +443,17 @@ public final class Agreement {
      */
     private boolean open(Instance instance, boolean with0, boolean with1) {
         int first = members.indexOf(self);
-        if (with0) first = Math.min(first, members.indexOf(peers.get(0).id()));
-        if (with1) first = Math.min(first, members.indexOf(peers.get(1).id()));
+        if (with0 && (!with1 || isNoSlower(0)))
+            first = Math.min(first, members.indexOf(peers.get(0).id()));
+        if (with1 && (!with0 || isNoSlower(1)))
+            first = Math.min(first, members.indexOf(peers.get(1).id()));
         if (members.get(first).equals(self)) instance.own = standing(first);
         return votes.change(instance, instance.state.promise(standing(first)));
+    }
+
+    /** A member with a slow disk judges as soon as any, but would be the last to cast its ballot's vote. */
+    private boolean isNoSlower(int slot) {
+        return peers.get(slot).syncsPromptly() || !peers.get(1 - slot).syncsPromptly();
     }
 
     private boolean isStanding(Ballot ballot) {
@@ -460,7 +468,8 @@ public final class Agreement {
     /** How many members that answer promptly come before this one. */
     public int rank() {
         int rank = 0;
-        for (TrioPeer peer : peers) if (peer.isPrompt() && members.indexOf(peer.id()) < members.indexOf(self)) rank++;
+        for (TrioPeer peer : peers)
+            if (peer.syncsPromptly() && members.indexOf(peer.id()) < members.indexOf(self)) rank++;
         return rank;
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.ingest.serve;
 
+import dev.braid.ingest.Declaration;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.Stub;
 import dev.braid.ingest.arrival.Announcer;
@@ -52,6 +53,14 @@ public final class Receipts {
     /** For so long, and a sync, the third claim is likelier to come than an endorsement is to be quicker. */
     private static final long THIRD_CLAIM_NANOS = 10_000_000;
 
+    /** Any source that keeps its pace has sent its next batch so long after one ends, unless it waits for each receipt. */
+    private static final long NEXT_BATCH_MILLIS = Declaration.MOST_SPAN_MILLIS + 100;
+
+    private static final long SLOW_DISK_NANOS = 300_000_000;
+
+    /** A disk is far behind the peers' if it takes so many times as long. */
+    private static final int FAR_BEHIND = 4;
+
     private static final int BOTH_PEERS = 3;
     private static final long UNHEARD = Long.MAX_VALUE;
 
@@ -74,9 +83,14 @@ public final class Receipts {
         boolean disputed;
         boolean copied;
         boolean repeat;
+        /** Its source may have no other node to go to. */
+        boolean isResent;
+
         boolean answered;
         boolean savedOnTime;
         long copiedNanos;
+        /** How long it took until both peers had it on disk. */
+        long peersTookNanos = UNHEARD;
         /** When it came, or a peer last asked for a piece of it. */
         long progressNanos;
 
@@ -221,7 +235,7 @@ public final class Receipts {
             waiting.put(label.key(), batch);
             room.add(content.head().length);
             if (!content.isWhole()) inPieces.add(batch);
-            batch.repeat = repeat;
+            batch.isResent = batch.repeat = repeat;
             for (int slot = 0; slot < 2; slot++) copy(peers.get(slot), batch);
             batch.repeat = false;
         }
@@ -250,12 +264,14 @@ public final class Receipts {
         ArrayDeque<Waiting> copies = owed.get(peer.slot());
         if (run.count() > copies.size()) throw new MalformedException("a peer answers copies that it was not sent");
         int bit = 1 << peer.slot();
+        long now = loop.nanos();
         for (int left = run.count(); left > 0; left--) {
             Waiting batch = copies.remove();
             untold.get(peer.slot()).add(batch);
             batch.owedBy &= ~bit;
             if (run.holding() != CopyAnswers.Holding.NONE) batch.peerMarks[peer.slot()] = run.onTimeFrom();
             if (run.holding() == CopyAnswers.Holding.CLAIMED) batch.claimedBy |= bit;
+            if (batch.claimedBy == BOTH_PEERS) batch.peersTookNanos = now - batch.sinceNanos;
             if (!batch.answered) confirmed.add(batch);
         }
     }
@@ -337,7 +353,11 @@ public final class Receipts {
                             late, Windows.startMillis(openFrom), Stub.of(shard, batch.label, peers.serials)));
         }
         endorse();
-        for (TrioPeer peer : peers) tellOfReceipts(peer);
+        for (TrioPeer peer : peers) {
+            tellOfReceipts(peer);
+            Waiting oldest = owed.get(peer.slot()).peek();
+            peer.owesCopies(oldest != null, oldest == null ? 0 : oldest.sinceNanos);
+        }
     }
 
     private boolean isOnASecondMachine(Waiting batch) {
@@ -366,15 +386,28 @@ public final class Receipts {
             long waited = now - batch.sinceNanos;
             if (waited <= SLOW_NANOS) break;
             if (batch.copied) forgiveIfDoomed(batch);
-            if (now - batch.progressNanos >= TIMEOUT_NANOS) expired.add(batch);
+            if (now - batch.progressNanos >= TIMEOUT_NANOS || holdsItsSourceUp(batch, waited)) expired.add(batch);
         }
         for (Waiting batch : expired) {
             if (batch.answered) continue;
-            String reason =
-                    batch.copied ? "its window is closing, and is not sealed yet" : "no second copy could be made";
+            String reason = batch.copied
+                    ? "its window is closing, and is not sealed yet"
+                    : batch.claimedBy == BOTH_PEERS ? "this node's disk is slow" : "no second copy could be made";
             answer(batch, new SaveOutcome.Unavailable(reason));
         }
         if (!expired.isEmpty()) needingSeals.removeIf(batch -> batch.answered);
+    }
+
+    /** Whether its source sends nothing more for want of a receipt that only this disk delays, and that either peer would give at once. */
+    private boolean holdsItsSourceUp(Waiting batch, long waitedNanos) {
+        return waitedNanos > SLOW_DISK_NANOS
+                && peers.siteMillis() - batch.label.until() > NEXT_BATCH_MILLIS
+                && batch.peersTookNanos < waitedNanos / FAR_BEHIND
+                && batch.claimedBy == BOTH_PEERS
+                && !log.reached(batch.ticket)
+                && !batch.isResent
+                && roster.expectsMoreOf(batch.label.source())
+                && roster.newestUntil(batch.label.source()) == batch.label.until();
     }
 
     /** Fails every waiting batch. */
