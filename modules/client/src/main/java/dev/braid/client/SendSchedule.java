@@ -43,6 +43,7 @@ public final class SendSchedule<N, B> {
     /** A node that has kept a source for so long is sound again, and its next trouble is probably brief. */
     private static final long SETTLED_MILLIS = 10_000;
 
+    private static final int RETRIALS = 2;
     private static final int PROXY_RETRIES = 5;
 
     /** With one of three nodes silent, so many tries all reach it for one batch in 60,000. */
@@ -81,6 +82,7 @@ public final class SendSchedule<N, B> {
 
         long nextSpareMillis = Long.MIN_VALUE;
         long spareGapMillis = FIRST_SPARE_MILLIS;
+        int retrials;
 
         Target(N node) {
             this.node = node;
@@ -278,7 +280,7 @@ public final class SendSchedule<N, B> {
             else answering.time.add(tookMillis, nowMillis);
             boolean hasWon = isHedge
                     ? batch != null && isAsked(batch, preferred)
-                    : isBetter(answering, (double) tookMillis, nowMillis);
+                    : hasProvedItself(answering, tookMillis, nowMillis);
             if (hasWon || (batch != null && preferred.failures > 0)) prefer(answering, nowMillis);
         }
         if (failover.isSlow(tookMillis) && areTwoSlow(nowMillis)) failover.siteIsBusy();
@@ -388,6 +390,20 @@ public final class SendSchedule<N, B> {
                 : ReceiptTime.isMuchLess(millis, presentMillis);
     }
 
+    /** One quick receipt says little of a node that has been slow, since it may stutter. So further spare copies follow at once. */
+    private boolean hasProvedItself(Target target, long tookMillis, long nowMillis) {
+        if (target.equals(preferred)) return false;
+        if (ReceiptTime.isMuchLess((double) tookMillis, preferred.expectedMillis(nowMillis))) return true;
+        if (!isBetter(target, (double) tookMillis, nowMillis)) target.retrials = RETRIALS;
+        else if (target.retrials == 0) return true;
+        else {
+            target.retrials--;
+            target.nextSpareMillis = nowMillis;
+            target.spareGapMillis /= 2;
+        }
+        return false;
+    }
+
     private boolean comesEarlier(Target target) {
         return targets.indexOf(target) < targets.indexOf(preferred);
     }
@@ -396,6 +412,7 @@ public final class SendSchedule<N, B> {
         if (target.equals(preferred)) return;
         if (nowMillis - preferredSinceMillis > SETTLED_MILLIS) preferred.spareGapMillis = FIRST_SPARE_MILLIS;
         preferred.putSpareOff(nowMillis);
+        preferred.retrials = preferred.failures == 0 ? RETRIALS : 0;
         preferred = target;
         preferredSinceMillis = nowMillis;
     }

@@ -60,6 +60,20 @@ class SlowNodesTest {
     }
 
     @Test
+    void oneQuickReceiptBringsNoSourceBackToANodeThatStutters() {
+        run(5);
+        nodeMillis.put("a", 400L);
+        run(1);
+        for (int turn = 0; turn < 60; turn++) {
+            nodeMillis.put("a", 30L);
+            for (long end = now + 500; now < end; now += 10) sources.forEach(Source::step);
+            nodeMillis.put("a", 400L);
+            run(1);
+            assertThat(worstMillis).isLessThan(50);
+        }
+    }
+
+    @Test
     void aBusySiteKeepsItsBatchesFromANodeThatIsSlowerStill() {
         run(5);
         nodeMillis.putAll(Map.of("a", 2900L, "b", 500L, "c", 500L));
