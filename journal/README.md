@@ -158,6 +158,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [growth](growth.md) | What a node pays as a simulated cluster grows to 1,000 |
 | [scale](scale.md) | What held on separate machines, and what did not |
 | [strained-members](strained-members.md) | A member that is short of CPU leaves the site stage to its mates, and gives up its later stages |
+| [limping-senders](limping-senders.md) | A member that limps: which node senders choose, its catching up, and seals beside a slow disk |
 | [slow-is-not-dead](slow-is-not-dead.md) | A busy console node's packets, and the work that multiplied when a node was slow |
 | [where-the-time-goes](where-the-time-goes.md) | A window's phases on 390 machines, beside the hardware's limit, and what saturates first |
 | [at-full-size](at-full-size.md) | 390 and 465 machines through faults, once weak members and lost sites had been worked on |
