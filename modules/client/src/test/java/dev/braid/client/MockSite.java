@@ -72,18 +72,22 @@ final class MockSite implements AutoCloseable {
         while (!enough.getAsBoolean()) wait();
     }
 
-    /** Each saved row's source and round trip. As at a real site, the same batch counts once. */
+    /** As at a real site, a batch that is sent again after a slow answer counts once. */
+    List<Batch> distinct() {
+        var seen = new HashSet<Digest>();
+        return saved.stream().filter(batch -> seen.add(batch.digest())).toList();
+    }
+
+    /** Each saved row's source and round trip. */
     List<String> rows() {
         var found = new ArrayList<String>();
-        var seen = new HashSet<Digest>();
-        for (Batch batch : saved)
-            if (seen.add(batch.digest()))
-                for (Batch part : batch.parts()) {
-                    var rows = new Rows(SCHEMA);
-                    part.appendTo(rows);
-                    for (int row = 0; row < rows.size(); row++)
-                        found.add(part.source() + " " + rows.longs(2).get(row));
-                }
+        for (Batch batch : distinct())
+            for (Batch part : batch.parts()) {
+                var rows = new Rows(SCHEMA);
+                part.appendTo(rows);
+                for (int row = 0; row < rows.size(); row++)
+                    found.add(part.source() + " " + rows.longs(2).get(row));
+            }
         return found;
     }
 

@@ -191,7 +191,7 @@ class OwnTimesTest {
             }
         record Ranked(int row, long millis, long place) {}
         var ranked = new ArrayList<>(List.of(new Ranked(-1, end - 1, InputOrder.NONE)));
-        for (Batch batch : site.saved) {
+        for (Batch batch : site.distinct()) {
             var rows = new Rows(MockSite.SCHEMA);
             batch.appendTo(rows);
             for (int row = 0; row < rows.size(); row++)

@@ -101,7 +101,7 @@ class ParcelWriterTest {
     }
 
     private List<Batch> ownBatches() {
-        return site.saved.stream()
+        return site.distinct().stream()
                 .filter(batch -> batch.source().equals("probe"))
                 .toList();
     }
