@@ -380,6 +380,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## No input, and no content of the catalog, ends a node or stops its neighbours
 
+- [slow-jvm-start-fails-a-function](slow-jvm-start-fails-a-function.md)
 - [report-sorted-by-the-clock-ends-a-node](report-sorted-by-the-clock-ends-a-node.md) ([script](../../checks/regressions/placer/report-sorted-by-the-clock-ends-a-node.md))
 - [abandoned-explains-pile-up](abandoned-explains-pile-up.md) ([script](../../checks/regressions/isolation/abandoned-explains-pile-up.md))
 - [alerts-with-long-texts-end-nodes](alerts-with-long-texts-end-nodes.md) ([script](../../checks/regressions/placer/alerts-with-long-texts-end-nodes.md))

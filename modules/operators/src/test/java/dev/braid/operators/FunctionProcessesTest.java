@@ -171,6 +171,22 @@ public class FunctionProcessesTest {
     }
 
     @Test
+    void aProcessThatIsSlowToStartCostsTheCallNoneOfItsTime(@TempDir Path folder) throws IOException {
+        String home = System.getProperty("java.home");
+        Path java = Files.createDirectory(folder.resolve("bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\nsleep 6\nexec '" + home + "/bin/java' \"$@\"\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        // The first try dies, so that the second needs a new process.
+        Path fuse = Files.createFile(folder.resolve("fuse"));
+        System.setProperty("java.home", folder.toString());
+        try {
+            assertThat(misbehave(fuse.toString())).isEqualTo(7L);
+        } finally {
+            System.setProperty("java.home", home);
+        }
+    }
+
+    @Test
     void aRowIsTriedTwiceThoughThoseBeforeItTakeManyTurns() throws IOException {
         Vector rows = Vector.of(Type.BIGINT).reset(Chunk.ROWS);
         Arrays.setAll(rows.values(), row -> row);

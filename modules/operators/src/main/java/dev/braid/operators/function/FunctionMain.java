@@ -82,6 +82,7 @@ public final class FunctionMain {
         try (var in = new DataInputStream(new BufferedInputStream(new FileInputStream("/dev/fd/3"), 1 << 16));
                 var out = new FileOutputStream("/dev/fd/4")) {
             var reply = new WireWriter();
+            out.write(Messages.STARTED);
             while (true) {
                 answer(Messages.receive(in), reply);
                 while (isEnding) LockSupport.park();

@@ -22,6 +22,9 @@ final class FunctionPool {
 
     private static final long IDLE_TICKS = Duration.ofMinutes(10).dividedBy(TICK);
 
+    /** A JVM can take many seconds to start on a busy machine, and no call is to blame for that. */
+    private static final long START_TICKS = Duration.ofMinutes(1).dividedBy(TICK);
+
     /** For so long a process may keep half a core busy between calls, as its compiler does. */
     private static final long WILD_TICKS = Duration.ofSeconds(5).dividedBy(TICK);
 
@@ -75,7 +78,9 @@ final class FunctionPool {
         try {
             if (isAbandoned.getAsBoolean()) throw new Overdue();
             seat = take(calls.function.className(), fresh, patience, isAbandoned);
-            reply = fresh ? makeAll(seat, calls, patience) : processOf(seat).call(calls, 0);
+            reply = fresh
+                    ? makeAll(seat, calls, patience)
+                    : processOf(seat, patience).call(calls, 0);
             return reply;
         } catch (Failed e) {
             synchronized (this) {
@@ -96,7 +101,7 @@ final class FunctionPool {
         var results = new ArrayList<@Nullable Object>();
         long cpuNanos = 0;
         while (results.size() < calls.count()) {
-            Reply some = processOf(seat).call(calls, results.size());
+            Reply some = processOf(seat, patience).call(calls, results.size());
             results.addAll(some.results());
             cpuNanos += some.cpuNanos();
             synchronized (this) {
@@ -153,12 +158,17 @@ final class FunctionPool {
         }
     }
 
-    private FunctionProcess processOf(Seat seat) throws Failed {
+    private FunctionProcess processOf(Seat seat, Duration patience) throws Failed {
         if (seat.process instanceof FunctionProcess running) return running;
         try {
             var started = new FunctionProcess();
             synchronized (this) {
                 seat.process = started;
+                seat.ticksLeft = START_TICKS;
+            }
+            started.awaitStart();
+            synchronized (this) {
+                seat.ticksLeft = patience.dividedBy(TICK);
             }
             return started;
         } catch (IOException e) {

@@ -84,6 +84,10 @@ final class FunctionProcess {
         replies = new DataInputStream(process.getInputStream());
     }
 
+    void awaitStart() throws IOException {
+        if (replies.read() != Messages.STARTED) throw new IOException("its JVM did not start");
+    }
+
     /** Makes the first few calls from this one on. */
     Reply call(FunctionCalls calls, int first) throws Failed {
         if (loaded.add(calls.function))

@@ -24,6 +24,9 @@ final class Messages {
     /** The exit status of a process that a signal or another thread than the call's has ended, like those that the shell gives. */
     static final int ENDED_FROM_ASIDE = 128;
 
+    /** The byte with which a process says that its JVM has started. */
+    static final int STARTED = 1;
+
     /** How the calls went. */
     enum Ending {
         /** Followed by the CPU time. */
