@@ -6,6 +6,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.Failure;
@@ -105,9 +106,21 @@ public final class Assignment {
                 && stage.historyWindows() > 0
                 && tableUses().isEmpty()
                 && dataflow.servesHere(partition)
-                && stage.inputs().stream()
-                        .map(edge -> query.plan().stages().get(edge.from()))
-                        .allMatch(from -> from.scope() == Stage.Scope.SITE && from.queryRead() == null);
+                && stage.inputs().stream().allMatch(this::readsTrios);
+    }
+
+    boolean readsATrioOfThisRegion(ZoneInput input) {
+        Topology topology = dataflow.catalog().topology();
+        return readsTrios(input.edge)
+                && !input.zone.equals(Topology.TABLES)
+                && topology.site(topology.trio(input.zone).site())
+                        .region()
+                        .equals(topology.siteOf(context.self()).region());
+    }
+
+    private boolean readsTrios(Stage.Edge edge) {
+        Stage from = query.plan().stages().get(edge.from());
+        return from.scope() == Stage.Scope.SITE && from.queryRead() == null;
     }
 
     public Dataflow dataflow() {

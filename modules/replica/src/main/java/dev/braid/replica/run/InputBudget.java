@@ -18,6 +18,12 @@ public final class InputBudget {
     /** Inputs that ran further ahead of each other would take turns at leaving a narrow link idle. */
     private static final long IN_STEP_BYTES = 64 << 10;
 
+    /** What the trios of its region together may be sending a run. Two members send each frame, and the socket holds 8 MiB with its overhead. */
+    private static final long IN_FLIGHT_BYTES = 1 << 20;
+
+    /** The send windows of so few fit the socket by themselves. */
+    private static final int FEW_TRIOS = 3;
+
     /** For what may be under way while runs are taking it in. */
     final Heap.Room room;
 
@@ -45,6 +51,12 @@ public final class InputBudget {
     /** Of so many windows from one on. Senders keep track of each, so asking far into the future only costs them. */
     public static int worthAsking(int windows, long from, long present) {
         return (int) Math.min(windows, Math.max(0, present - from) + LIVE_WINDOWS);
+    }
+
+    /** How many frames of this size one of so many trios may have under way. Each would otherwise send as if it were alone. */
+    static int inFlight(int trios, long frameBytes) {
+        if (trios <= FEW_TRIOS || frameBytes == 0) return MOST_WINDOWS;
+        return Math.clamp(IN_FLIGHT_BYTES / trios / frameBytes, LEAST_WINDOWS, MOST_WINDOWS);
     }
 
     /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */

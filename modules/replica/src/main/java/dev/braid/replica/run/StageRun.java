@@ -86,6 +86,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final TableSeeds seeds;
     private final List<ZoneInput> inputs;
     private final List<GroupInput> groups;
+    private final List<ZoneInput> nearTrios;
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private @Nullable Prefetch prefetch;
@@ -170,6 +171,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         this.prefetch = prefetch;
         inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
         groups = GroupInput.among(inputs, assignment);
+        nearTrios = inputs.stream().filter(assignment::readsATrioOfThisRegion).toList();
         seeds = new TableSeeds(assignment, origin, this);
         if (pace == Pace.URGENT_CATCH_UP && assignment.kept() instanceof KeptFrames kept)
             replayByEdge(kept.pastWindows());
@@ -420,7 +422,18 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         int windows = InputBudget.worthAsking(lookAhead(!blocking && stalled()), from, assignment.liveEdge());
         long end = Math.min(from + windows, limitOf(input));
         takeKept(input, end);
-        if (free || input.allowedBefore() < from + windows * 3 / 5) input.allowBefore(end);
+        if (!free && input.allowedBefore() >= from + windows * 3 / 5) return;
+        input.allowBefore(pace == Pace.URGENT_CATCH_UP ? Math.min(end, inFlightBefore(input)) : end);
+    }
+
+    /** Far trios are paced, and need more under way to fill their path. */
+    private long inFlightBefore(ZoneInput input) {
+        long old = assignment.liveEdge() - InputBudget.LIVE_WINDOWS;
+        if (input.fetchedBefore() > old || !nearTrios.contains(input)) return Long.MAX_VALUE;
+        int trios = (int) nearTrios.stream().filter(any -> any.fetchedBefore() <= old).count();
+        long frameBytes =
+                input.lastFrameBytes() > 0 ? input.lastFrameBytes() : assignment.inputBytes.mean() / inputs.size();
+        return input.fetchedBefore() + InputBudget.inFlight(trios, frameBytes);
     }
 
     private void takeKept(ZoneInput input, long end) {
