@@ -3,9 +3,11 @@ package dev.braid.operators.plan;
 import dev.braid.frame.Schema;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /** A query as stages, producers first. The last is the final stage. Jackson can write and read it. */
 public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, QueryOptions options) {
@@ -88,6 +90,21 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
     /** The moment from which a window's input can be complete. Its delay and deadline count from then. */
     public long dueMillis(long window) {
         return Windows.endMillis(window + latenessWindows());
+    }
+
+    /** Whether its stages make the same frames of the same input, wherever they reach. */
+    public boolean hasProgramsOf(QueryPlan other) {
+        return encodingVersion == other.encodingVersion
+                && stages.size() == other.stages.size()
+                && IntStream.range(0, stages.size()).allMatch(index -> {
+                    Stage one = stages.get(index), its = other.stages.get(index);
+                    return one.scope() == its.scope()
+                            && Objects.equals(one.stream(), its.stream())
+                            && one.inputs().equals(its.inputs())
+                            && one.historyWindows() == its.historyWindows()
+                            && one.splittable() == its.splittable()
+                            && Arrays.equals(one.program(), its.program());
+                });
     }
 
     /** The plan of a regional feed: the same stages, over the rows of one region's sites. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's outgoing streams, the windows that they want and have not been given, and its newest few frames. */
 public final class Outlets {
@@ -33,6 +35,8 @@ public final class Outlets {
     /** Replaced on every change, since the overlay may open or close a stream during an offer. */
     private List<Outflow> outflows = List.of();
 
+    private LongFunction<@Nullable Frame> borrowed = _ -> null;
+
     /** The listener hears of each want that the cache can't meet. */
     public Outlets(QueryCode code, int stage, Worker worker, FrameCache cache, LongConsumer wanted) {
         this.cache = cache;
@@ -40,6 +44,12 @@ public final class Outlets {
         this.stage = stage;
         this.worker = worker;
         this.wanted = wanted;
+    }
+
+    /** Meets wants before this window from the cache of another partition, whose frames must have the same bytes. */
+    public void borrowFrom(Outlets lender, long beforeWindow) {
+        FrameCache its = lender.cache;
+        borrowed = window -> window < beforeWindow ? its.get(window) : null;
     }
 
     public FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
@@ -153,6 +163,7 @@ public final class Outlets {
         public void want(long window) {
             wants.add(window);
             Frame cached = cache.get(window);
+            if (cached == null) cached = borrowed.apply(window);
             if (cached != null) serve(cached);
             else wanted.accept(window);
         }

@@ -145,6 +145,23 @@ final class SiteStage {
         return outlets.open(name, outlet);
     }
 
+    /**
+     * A regional feed's history is in the frames that its query has retained. No later window is taken, since a hold on the feed must
+     * stop those.
+     */
+    void borrowIfFeedOf(SiteStage other) {
+        Query feed = code.query();
+        Query parent = other.code.query();
+        if (Query.parentName(feed.name()).equals(parent.name())
+                && !parent.isRegionalFeed()
+                && partition.of(parent.id()).equals(other.partition)
+                && feed.tables().isEmpty()
+                && parent.tables().isEmpty()
+                && isOnlyTrio == other.isOnlyTrio
+                && feed.plan().hasProgramsOf(parent.plan()))
+            outlets.borrowFrom(other.outlets, Horizons.atStage(feed, partition.stage(), feed.firstWindow()));
+    }
+
     void update(Query query) {
         limit = Horizons.limit(query, partition.stage());
     }

@@ -78,11 +78,12 @@ public final class SiteStages {
             Query query, Partition partition, QueryCode code, Supplier<MissedReads> missed, Consumer<Failure> failed) {
         SiteStage present = stages.get(partition);
         if (present != null) present.update(query);
-        else
-            stages.put(
-                    partition,
-                    new SiteStage(
-                            context, query, partition, site, code, missed.get(), this::wanted, this::pumpSoon, failed));
+        else {
+            var stage = new SiteStage(
+                    context, query, partition, site, code, missed.get(), this::wanted, this::pumpSoon, failed);
+            if (query.isRegionalFeed()) stages.values().forEach(stage::borrowIfFeedOf);
+            stages.put(partition, stage);
+        }
         pumpSoon();
     }
 
