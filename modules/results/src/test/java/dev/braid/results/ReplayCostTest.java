@@ -55,7 +55,17 @@ class ReplayCostTest {
         long open = Query.OPEN;
         rig.consoles.add(new Console(rig, "a1-3", "q.a", rig.now()));
         rig.add(new Query(
-                2, "q.a", "", plan, rig.now(), open, null, open, Rig.FIRST, Zones.trios(rig.topology, plan), List.of()));
+                2,
+                "q.a",
+                "",
+                plan,
+                rig.now(),
+                open,
+                null,
+                open,
+                Rig.FIRST,
+                Zones.trios(rig.topology, plan),
+                List.of()));
         rig.run(4);
         rig.assertCurrent();
         return siteRuns() - before;

@@ -430,7 +430,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private long inFlightBefore(ZoneInput input) {
         long old = assignment.liveEdge() - InputBudget.LIVE_WINDOWS;
         if (input.fetchedBefore() > old || !nearTrios.contains(input)) return Long.MAX_VALUE;
-        int trios = (int) nearTrios.stream().filter(any -> any.fetchedBefore() <= old).count();
+        int trios = (int)
+                nearTrios.stream().filter(any -> any.fetchedBefore() <= old).count();
         long frameBytes =
                 input.lastFrameBytes() > 0 ? input.lastFrameBytes() : assignment.inputBytes.mean() / inputs.size();
         return input.fetchedBefore() + InputBudget.inFlight(trios, frameBytes);
