@@ -164,6 +164,26 @@ class RoutineOutageTest extends OutageScenario {
                 .doesNotContain("stage-behind");
     }
 
+    /** With the site counted, it reads the same variants as the one that waited. */
+    @Test
+    void aLiveQueryDoesNotWaitBehindTheBacklogOfItsJobsWaitingMember() {
+        start(
+                1,
+                10,
+                SQL.replaceAll("(?s)CREATE QUERY slowest.*", "")
+                        .replace("recent_slow WITH (leave_out_after = '2 s')", "waits"));
+        assertThat(cluster.catalog().sharedJobs()).hasSize(1);
+        String site = bystanders().getFirst();
+        Runnable heal = cut(site);
+        run(150);
+        world.machines().forEach(machine -> machine.extraWorkNanos = 150_000_000);
+        long healed = now();
+        heal.run();
+        awaitAllSites(120);
+        assertThat(deliveries.lateFrom(healed)).noneMatch(late -> late.contains("recent"));
+        checkResults();
+    }
+
     private List<Console> consolesAt(String site) {
         return consoles.stream()
                 .filter(console -> console.site.name().equals(site))

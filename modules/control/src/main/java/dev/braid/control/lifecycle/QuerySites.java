@@ -116,6 +116,7 @@ public final class QuerySites {
         var absent = new ArrayList<>(silent);
         long ready = view.ahead(state.chain(query.name()), leadOf(state, query));
         absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
+        absent.addAll(JobBacklogs.sitesBehind(view, state, query, absent));
         List<String> wanted = draft.triosFor(query.plan(), absent);
         if (wanted.isEmpty()) return;
 
