@@ -59,3 +59,39 @@ Kept frames end with their replica, so a replaced query has none. A trio's go wh
 - A trio's members now answer a question about their site stage.
 - A query without `leave_out_after` keeps nothing, so an operator's suspension still fetches its history. So does a replica that began from a snapshot within its look-back.
 - A stage with tables fetches its shares again, as before, and prepares nothing.
+
+## Histories that nobody has kept
+
+An operator's suspension, a stand-in and a short heap still fetch a history. Inside a region nothing is paced, both members send each frame, and each sender's window is its own.
+So a run now lets the trios of its region have 1 MiB under way in all, or two frames each. It does that by the windows that it allows, so the overlay is unchanged.
+
+BUDGET
+
+At first it applied to all trios. By arithmetic that would have held a global stage to 3 MB/s across an ocean, and far senders are paced anyway.
+
+## Standby feeds
+
+A feed is another version, so its trios had retained nothing for it, and computed its look-back from the log. But its site stages have the same programs as its query's, whose frames they do retain.
+A feed's site stage now meets wants from that cache. It takes none from its own first window on, since a hold on the feed must stop those.
+
+| Option | Verdict |
+| --- | --- |
+| Replay at a lower priority | The work stays, and a busy cluster never gets its feeds. Not built. |
+| The feed's replicas subscribe to the query's streams | Those have the query's holds and tokens. Not built. |
+| **The feed's site stage reads its query's cache** | Chosen. A query with tables or in a shared job lends nothing. |
+
+FEEDS
+
+## The return
+
+A site's return replays nothing, since its variant gathers the look-back as it happens. But in a shared job that variant may be running already, for a member that waited, with the whole outage still to work through.
+
+| Option | Verdict |
+| --- | --- |
+| Priorities alone | [Done earlier](bugs/waiting-query-delays-its-job.md). One run goes through its windows in order, so the live member still waits. |
+| The run jumps to the present, and a second one fills the gap | Two states, a replay at each jump, and the waiting member gets only background work. Not built. |
+| Don't share a job between queries that wait and queries that don't | It costs a second job all day. Not built. |
+| **The placer takes the site back once that variant has caught up** | Chosen. |
+
+In the simulator, after an outage of 150 s and with 150 ms for each step of work, the live member had 68 late windows, of up to 50 s. Now it has none.
+The cost is that its windows do without the site for longer: 104 s after the cut healed, not 12. The waiting member's worst window took 60 s, not 57, since both variants run meanwhile.
