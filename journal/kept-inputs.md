@@ -34,6 +34,24 @@ In the simulator, with 4,000 rows a second at each trio. The time is from the re
 | Kept frames | 607; 530; 652 | 2,580; 2,360; 2,700 | 7.2 to 7.4 | 1.0 to 1.2 |
 | And the history built during the wait | 373; 375 | 2,330; 2,200 | 7.2 to 7.4 | 0.9 to 1.1 |
 
+With three times the rows and four times the charge, the time before was 6.1 s, and the replica received 82 MB. That size was not run after.
+
+On 105 real processes (`scenarios/lost-trios.yaml`), before and after all the changes on this page, alternately. Other work landed between the two commits. Its two sites have five trios each. Every checked answer equalled DuckDB's.
+
+| | Worst window: a cut; a power loss, ms | Datagrams that the kernel dropped | The host withheld, CPU-seconds |
+| --- | --- | --- | --- |
+| Before | Did not finish | | 2,774 |
+| After | **4,359**; 2,687 | 0 | 660 |
+| Before | 5,035; 5,671 | 152,030 | 399 |
+| After | **3,885**; 3,101 | 0 | 540 |
+| Before | 4,527; 2,839 | 125,707 | 35 |
+| After | 3,225; 2,993 | 0 | 39 |
+
+So the overrun is gone, but the cut met its 3.5 s only on the quiet host. The largest cache at the end of a run was 5 to 13 MB.
+**No node counted a prepared variant as used in those runs,** so on real processes only the kept frames' gain is shown.
+
+At 155 sites on 465 machines, with the kept frames and prepared variants, `anomalies` was no later than the light queries in two single losses. The third of three losses cost it 5.1 s, more than any other query. That is not traced.
+
 ## Why it is safe
 
 A kept frame has the bytes that the trio would send again, so the risk is not in the answers. It is in the [proof](quarantines.md) that consoles agree, which counts on two refusals.
@@ -65,7 +83,7 @@ Kept frames end with their replica, so a replaced query has none. A trio's go wh
 An operator's suspension, a stand-in and a short heap still fetch a history. Inside a region nothing is paced, both members send each frame, and each sender's window is its own.
 So a run now lets the trios of its region have 1 MiB under way in all, or two frames each. It does that by the windows that it allows, so the overlay is unchanged.
 
-BUDGET
+By itself, in `ReplayCostTest`, a replica of 17 trios that needs about 52 MB received 100 MB without it, and under 65 with it. Its gain in time was not measured apart.
 
 At first it applied to all trios. By arithmetic that would have held a global stage to 3 MB/s across an ocean, and far senders are paced anyway.
 
@@ -80,7 +98,14 @@ A feed's site stage now meets wants from that cache. It takes none from its own 
 | The feed's replicas subscribe to the query's streams | Those have the query's holds and tokens. Not built. |
 | **The feed's site stage reads its query's cache** | Chosen. A query with tables or in a shared job lends nothing. |
 
-FEEDS
+In `ReplayCostTest` the trios' runs for a feed fell from 2,454 to under 1,020. On 15 real nodes at 900,000 rows a second (`scenarios/standby-feeds.yaml`), three runs each:
+
+| | Old windows that site stages computed, with the query's own catch-up | Cores in the feeds' first six seconds; calm |
+| --- | --- | --- |
+| Before | 1,239; 1,083; 1,166 | starved; 2.99; 3.53. Calm: 1.0 to 1.2 |
+| After | 721; 624; 778 | 2.70; 2.40; 2.82. Calm: 1.1 to 1.3 |
+
+**So the start is only about a third cheaper.** The feed's replicas still replay all 59 windows of both inputs, at their query's priority, and the feed then costs as much as the query. Neither was changed.
 
 ## The return
 
@@ -95,3 +120,5 @@ A site's return replays nothing, since its variant gathers the look-back as it h
 
 In the simulator, after an outage of 150 s and with 150 ms for each step of work, the live member had 68 late windows, of up to 50 s. Now it has none.
 The cost is that its windows do without the site for longer: 104 s after the cut healed, not 12. The waiting member's worst window took 60 s, not 57, since both variants run meanwhile.
+
+`scenarios/waiting-query-delays-its-job.yaml` **still has no verdict** on real processes. Two tries on a shared machine were late before the fault, and three on another were stopped at 255 s, before they had reported.

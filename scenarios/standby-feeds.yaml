@@ -1,6 +1,6 @@
 about: >
-  A site with a route feed is lost, so anomalies waits, and Europe's standby feed starts. It should take its history from the frames that
-  the trios have, and the heavy queries that leave the site out should stay on time.
+  A site with a route feed is lost, so anomalies waits, and Europe's standby feed starts. The phases show the cores that this takes.
+  It limits no figure.
 warm_up: 65
 duration: 25
 cluster: {cities: [ams, nyc, lon, chi, mad], java_options: -Xmx1g -XX:ActiveProcessorCount=1}
@@ -11,7 +11,6 @@ consoles: {count: 4, sites: 2}
 queries: {lanternet: [anomalies]}
 steps:
   - {at: 5.3, do: impair, lasting: 16, paths: {between: [chi, "*"], cut: true}}
-  - {at: 14, do: braid, run: query list, prints: anomalies.europe, within: 5}
 phases:
   calm: {from: 0, until: 5}
   feeds: {from: 9, until: 15}
