@@ -100,6 +100,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [suspension](suspension.md) | Changing which sites feed a query |
 | [routine-outages](routine-outages.md) | Sites that come and go with no new version: epochs, variants and a fencing token |
 | [after-a-loss](after-a-loss.md) | Why results came late after a site was left out: a replay in the background, and a hold on idle links |
+| [quick-decisions](quick-decisions.md) | The time from a site's loss until every node knows, and why a quicker decision left sound sites out |
 | [kept-inputs](kept-inputs.md) | Leaving a site out of a large region: keeping the trios' frames, and building the next history during the wait |
 | [sums-in-outages](sums-in-outages.md) | A table over sums keeps a left-out site's rows; why hidden queries were not built, forks stay, and only an operator gives rows up |
 | [regional-feeds](regional-feeds.md) | Results while a site is lost, and streams that grow |
