@@ -48,9 +48,10 @@ On 105 real processes (`scenarios/lost-trios.yaml`), before and after all the ch
 | After | 3,225; 2,993 | 0 | 39 |
 
 So the overrun is gone, but the cut met its 3.5 s only on the quiet host. The largest cache at the end of a run was 5 to 13 MB.
-**No node counted a prepared variant as used in those runs,** so on real processes only the kept frames' gain is shown.
+**No node counted a prepared variant as used in those runs,** so on real processes only the kept frames' gain is shown. The cause is not traced: their heaps of 1 GiB may have lacked the room, which must be twice the state.
+One was used on 12 real nodes with a light load.
 
-At 155 sites on 465 machines, with the kept frames and prepared variants, `anomalies` was no later than the light queries in two single losses. The third of three losses cost it 5.1 s, more than any other query. That is not traced.
+At 155 sites on 465 machines, with the kept frames and prepared variants, `anomalies` was no later than the light queries in two single losses. The third of three losses cost it 5.1 s, more than any other query. That is not traced. `scenarios/come-and-go.yaml` was not run again for these changes.
 
 ## Why it is safe
 
@@ -121,4 +122,5 @@ A site's return replays nothing, since its variant gathers the look-back as it h
 In the simulator, after an outage of 150 s and with 150 ms for each step of work, the live member had 68 late windows, of up to 50 s. Now it has none.
 The cost is that its windows do without the site for longer: 104 s after the cut healed, not 12. The waiting member's worst window took 60 s, not 57, since both variants run meanwhile.
 
+At 155 sites and without this rule, the live members had windows of up to 2.9 s after one return.
 `scenarios/waiting-query-delays-its-job.yaml` **still has no verdict** on real processes. Two tries on a shared machine were late before the fault, and three on another were stopped at 255 s, before they had reported.
