@@ -25,7 +25,7 @@ So round trips were never the trouble. It was the placer's CPU, the slowest node
 
 `benchmarks/growth/Outage.java` prints when each version reached the first node, half, nine in ten and the last. At 155 sites and 50 queries, code was charged three times what it took on a busy machine.
 Times are in seconds from the loss, and each row is one run. The replay is 0.7's in all of them.
-**All figures on this page are simulated.** A comparison on 21 real nodes was given up, since they were starved of CPU.
+All figures are simulated, but for [those from 465 machines](#on-465-machines). A comparison on 21 real nodes was given up, since they were starved of CPU.
 
 | Loss | Build | Hold agreed | Decision agreed | All know | Worst window |
 | --- | --- | --- | --- | --- | --- |
@@ -52,7 +52,7 @@ Times are in seconds from the loss, and each row is one run. The replay is 0.7's
 
 We did not send one copy over each ocean. A relay needs a handshake, and is one more node that may be slow. The 31 copies for a region have 130 kB.
 
-`HoldModelTest` has the rules on whose word is needed. `QuickDecisionTest` draws pauses, restarts and cuts around each hold; 70 seeds passed, and 20 of `ShiftingCutsTest`.
+`HoldModelTest` has the rules on whose word is needed. `QuickDecisionTest` draws pauses, restarts and cuts around each hold; 84 seeds passed, and 28 of `ShiftingCutsTest`.
 
 ## The wrong guess: a quicker decision costs nothing
 
@@ -68,13 +68,27 @@ A site that is heard again before the decision stays. So the slow decision had b
 
 That gives back 0.35 s where work costs nothing, so an ordinary loss at 15 sites gains little: 1.88 to 1.93 s, against 1.93 to 2.00. At 155 sites the confirmations take longer than the polls.
 
-In 60 trials each, neither build held or left out a site for an ocean's cut, or for 30% loss at the placer's site. That was before the last calls.
-When the placer's own site was cut off for up to 1.2 s, there were 11 needless holds, not 3, and one election, not none. No site was left out, and no window was late.
+In 60 trials each, neither build held or left out a site for an ocean's cut, or for 30% loss at the placer's site.
+When the placer's own site was cut off for up to 1.2 s, there were 11 needless holds, not 3, and two elections, not none. No site was left out, and no window was late.
 
 ## The design that lost: an earlier hold
 
 [The patch](../experiments/early-hold.patch) takes the hold after two unanswered polls, 0.4 s sooner. But a detour around a cut often takes longer than that.
 It held every query in 6 of 12 ocean cuts and in 3 of 12 cuts of one link, against none. With the last calls it would gain nothing unless the confirmations are slow.
+
+## On 465 machines
+
+One run of `many-sites.yaml` at b9a289e6, which has the quicker replay too. Times are in seconds after the end of the first window that was held up.
+
+| Loss | Hold agreed | Decision agreed | Worst window | With 0.7 | Target |
+| --- | --- | --- | --- | --- | --- |
+| A small site, the cluster's first loss | 2.8 | 4.1 | **4.85** | 9.4 | 3.5 |
+| The same again | 1.9 | 3.0 | **3.78** | 12.8 | 3.5 |
+| The placer's site | | | 5.64 | Not run | 6 |
+| Three sites, 6 to 7 s apart | 2.9 for the third | | 3.6, 3.5 and 5.1 | Not run | 6 |
+
+**The target of 3.5 s is missed, by 0.3 and 1.35 s.** The decision was drafted 0.8 s after the hold was agreed, and took 0.4 s to be agreed. The consoles had the window 0.7 s later.
+In the first loss the site should have been missed at about 1.55 s, and no other version was under way. So 1.25 s passed until the hold, against 0.3 in the second. We suspect that the placer's code was cold, and did not trace it.
 
 ## What stands in the way
 
