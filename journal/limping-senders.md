@@ -82,3 +82,15 @@ With half of their CPU each, the first four windows took up to 1.9 s, and later 
 
 On a quiet machine, six trios ran side by side at 1.6 million rows a second each, with and without the first three rules and the rests. Their common disk seems to have filled after about 35 s: all were then late together, whatever their limps, with cores half idle.
 In the eight seconds of each limp before that, the two builds did not differ. With a third of the CPU the worst window took 336 ms before and 360 after, and with slow syncs 229 and 196. The calm ones took about 200. That load was probably well under 70% of the cores' capacity.
+
+On a machine whose host withheld a quarter to a half of its time, one trio took 700,000 rows a second. These are the p99 delays of `anomalies` at consoles, in ms, with limps of 10 s and the 6 s after each:
+
+| Build, in the order of the runs | Calm | CPU | Link | Disk | Cores when calm |
+| --- | --- | --- | --- | --- | --- |
+| With all the rules, and no cache for the JVM | 614 | 728 | 944 | 1,464 | 1.09 |
+| 0.7, with its cache | 337 | 459 | 1,214 | 647 | 0.72 |
+| The same | 372 | 625 | 699 | 395 | 0.84 |
+| With all the rules, and no cache | 501 | 938 | **3,231** | **4,839** | 1.45 |
+
+No answer was wrong. **0.7 did better, and had no late window.** The comparison is unfair, since the new nodes had no cache and took half as much CPU again before any limp. So it shows no gain, and doesn't rule out a loss.
+In the last run, the narrow member's stages were still replaying when another's disk became slow. Three fair pairs on a quiet machine, with the logs in memory, are still to be run.
