@@ -45,20 +45,23 @@ The p99 of 125 windows allows one of them, and a quarter of another's consoles, 
 
 A one-way cut's detour adds 30 to 45 ms to the regions' frames, which makes 710 to 735.
 
-**A wrong guess.** The 64th second of load was slow in all three runs, and in 0.7's three full ones, so we looked for something that doubles or expires. Six nodes showed no collection, compilation or load at that second.
+## Two whole runs
 
-**The likelier cause is a new version of the catalog.** In a run of 15 nodes, a kill of the same node made six versions, from 5 to 10 s after it. Each reaches all nodes at once, and here they share 32 cores.
-The first cost each of those nodes some 60 ms of CPU on a crowded machine, mostly for compiling. In the simulator, with 60 sites and code that is already compiled, a version costs a node 3 ms:
+These had the full 150 s, at b1c15e6b, with each version of the catalog and the machine's load stamped too. Each compared 90 answers, and none was wrong. 0.7 did not run beside them.
 
-| Replicas | Decoding | Ingest | Other listeners | Witness, overlay and the disk |
+| The host withheld, s | Calm: p99 | Faults: median, p99, worst | Windows over 750 ms, by their second | Largest node, MiB |
 | --- | --- | --- | --- | --- |
-| 0.9 | 0.5 | 0.4 | 0.8 | 0.4 |
+| 73 | 706 | 670, **1,074**, 1,380 | 23 (858), 24 (1,380), 25 (1,078), 26 (758) | 515 |
+| 6 | 710 | 672, 740, 848 | 23 (848), 61 (754), 96 (756), 122 (757) | 482 |
 
-On its own machine a node would hardly notice that. 180 times 25 ms, on the 18 cores that are idle, is a quarter of a second. That is arithmetic: the versions were not stamped at full size.
+**One second decides the p99, and it is the 64th of the load.** That is second 23 here and in 0.7's three runs, and second 33 of the short ones, under different faults. 0.3 s after that window's end, which is when stages guess, the machine goes from 15 busy cores to all 32.
+It stays above 22 for half a second. On the starved host it stayed there for over two, and probes' batches came up to 780 ms late. What runs then is **not known**. Six nodes showed no collection, compilation or load at that second, and the one profile at full size was the run that collapsed.
+
+**A wrong guess.** In the short runs that second came 9 s after the kill, among new versions of the catalog, which all nodes take at once. We took those for the cause. But the whole runs had no version within 25 s of it, and a version costs a node only 3.5 ms.
 
 ## What stands in the way
 
-No part of that work is most of it, so the cure is to redo only what a version changes, in each listener. Nothing was changed, since we could measure no gain in time.
+That one burst. Without it the first run's other windows were all under 735 ms. The next step is a profile of 180 nodes around that second, with no faults. `anomalies` looks back 60 s at routes, so their first expiry is a suspect, and the training run of 39 s never sees it. Nothing was changed.
 
 ## Memory
 
