@@ -1002,3 +1002,4 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 - [stuck-drain-not-shown](stuck-drain-not-shown.md)
 - [swapped-first-node-blocks-commands](swapped-first-node-blocks-commands.md) ([script](../../checks/regressions/catalog/swapped-first-node-blocks-commands.md))
 - [unseeded-tests](unseeded-tests.md)
+- [visit-taken-for-a-cut-link](visit-taken-for-a-cut-link.md)

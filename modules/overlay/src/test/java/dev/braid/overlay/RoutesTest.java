@@ -37,6 +37,15 @@ class RoutesTest {
     }
 
     @Test
+    void aVisitThatAwaitsItsFirstAnswerIsNoCutLink() {
+        var globe = new Globe(1, 20, 1);
+        for (int step = 0; step < 1000; step++) {
+            globe.run(0.07);
+            assertThat(globe.overlay("ams-1").warnings()).isEmpty();
+        }
+    }
+
+    @Test
     void aPathThatGetsSlowerIsReportedSo() {
         var globe = new Globe(1, 3, 1);
         globe.run(10);

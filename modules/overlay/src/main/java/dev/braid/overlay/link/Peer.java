@@ -170,6 +170,11 @@ public final class Peer implements Link {
                 path.unansweredNanos(links.loop.nanos()));
     }
 
+    /** A path that has yet to answer for the first time is not. */
+    public boolean directIsDown() {
+        return paths.direct.down();
+    }
+
     /** Null while nothing is being sent. */
     public Routes.@Nullable Flow flow() {
         long now = links.loop.nanos();

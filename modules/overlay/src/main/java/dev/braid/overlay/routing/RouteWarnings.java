@@ -31,7 +31,7 @@ public final class RouteWarnings {
                         "its replicas and copies are out of use from here",
                         "check that it runs, has the same cluster secret, and can be reached over UDP at "
                                 + peer.node().peer()));
-            else if (!flow.paths().isEmpty() && !peer.direct().up()) {
+            else if (!flow.paths().isEmpty() && peer.directIsDown()) {
                 String place = peer.reach() == Nearness.WORLD
                         ? geography.region(peer.node())
                         : peer.node().site();
