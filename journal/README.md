@@ -117,7 +117,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [transport-and-coding](transport-and-coding.md) | The transport, and its erasure code |
 | [detours](detours.md) | Noticing a cut, and choosing relays |
 | [deadlines](deadlines.md) | Which missed deadlines were wrong decisions, and why the others remain |
-| [stalls-and-queues](stalls-and-queues.md), [fetches](fetches.md), [starting-over](starting-over.md), [catch-up-trains](catch-up-trains.md), [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
+| [narrow-ways](narrow-ways.md), [stalls-and-queues](stalls-and-queues.md), [fetches](fetches.md), [starting-over](starting-over.md), [catch-up-trains](catch-up-trains.md), [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
 | [small-frames](small-frames.md) | Where a window's time goes |
 | [single-faults](single-faults.md) | Delay through one fault |
 | [real-networks](real-networks.md) | Bad networks, on real processes |

@@ -64,12 +64,4 @@ final class BusyMachines {
         spell.accept(seconds);
         globe.after(seconds + 0.09 * random.nextExponential(), () -> stall(longMillis, spell));
     }
-
-    /** The readers' delays from a window on, less the farther sender's distance, sorted. */
-    long[] beyondTheDistance(List<Traffic.Reader> readers, long from) {
-        return readers.stream()
-                .flatMapToLong(reader -> reader.delays(from).map(millis -> millis - reader.distanceMillis))
-                .sorted()
-                .toArray();
-    }
 }

@@ -15,7 +15,7 @@ class BusyMachinesTest {
         machines.globe.run(15);
         long from = machines.traffic.window();
         machines.globe.run(25);
-        long[] delays = machines.beyondTheDistance(machines.large, from);
+        long[] delays = Traffic.beyondTheDistance(machines.large, from);
         assertThat(Traffic.percentile(delays, 90)).isLessThan(38);
         assertThat(Traffic.percentile(delays, 99)).isLessThan(190);
     }

@@ -112,6 +112,14 @@ final class Traffic {
                 .toArray();
     }
 
+    /** The readers' delays from a window on, less the farther sender's distance, sorted. */
+    static long[] beyondTheDistance(List<Traffic.Reader> readers, long from) {
+        return readers.stream()
+                .flatMapToLong(reader -> reader.delays(from).map(millis -> millis - reader.distanceMillis))
+                .sorted()
+                .toArray();
+    }
+
     static long percentile(long[] sorted, double percent) {
         return sorted[(int) Math.ceil(sorted.length * percent / 100) - 1];
     }

@@ -61,6 +61,9 @@ public final class Machine {
     /** What {@link Loop#load()} says, beyond what was charged. */
     public double load = 0.05;
 
+    /** Its own link, which all its datagrams pass on their way out, and on their way in. */
+    public @Nullable CappedLink uplink, downlink;
+
     public final VirtualReleases releases;
 
     Machine(World world, String name, int index, SplittableRandom random, Consumer<Platform> boot) {

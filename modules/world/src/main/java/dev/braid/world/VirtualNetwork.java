@@ -138,12 +138,25 @@ public final class VirtualNetwork {
     }
 
     private void carry(VirtualPath path, byte[] datagram) {
-        long queued =
-                path.bottleneck == null ? 0 : path.bottleneck.admit(world.nanos(), datagram.length + HEADER_BYTES);
-        if (queued < 0) {
-            drop(path, Effect.DATAGRAM_OVERFLOWED_A_QUEUE);
-            return;
-        }
+        pass(path.from.uplink, path, datagram, () -> cross(path, datagram));
+    }
+
+    private void pass(@Nullable CappedLink link, VirtualPath path, byte[] datagram, Runnable then) {
+        long queued = queue(link, path, datagram);
+        if (link == null) then.run();
+        else if (queued >= 0) world.afterNanos(queued, then);
+    }
+
+    /** How long the link holds it, or -1 if it is dropped. */
+    private long queue(@Nullable CappedLink link, VirtualPath path, byte[] datagram) {
+        long queued = link == null ? 0 : link.admit(world.nanos(), datagram.length + HEADER_BYTES);
+        if (queued < 0) drop(path, Effect.DATAGRAM_OVERFLOWED_A_QUEUE);
+        return queued;
+    }
+
+    private void cross(VirtualPath path, byte[] datagram) {
+        long queued = queue(path.bottleneck, path, datagram);
+        if (queued < 0) return;
         long arrival = world.nanos() + queued + path.delayNanos + random.nextLong(path.jitterNanos + 1);
         path.lastArrivalNanos = Math.max(path.lastArrivalNanos, arrival);
         long delay = path.lastArrivalNanos - world.nanos();
@@ -159,7 +172,7 @@ public final class VirtualNetwork {
             datagram[random.nextInt(datagram.length)] ^= (byte) (1 << random.nextInt(8));
         world.afterNanos(delayNanos, () -> {
             if (path.dropsDatagrams()) drop(path, Effect.DATAGRAM_CUT_OFF);
-            else path.to.receive(datagram);
+            else pass(path.to.downlink, path, datagram, () -> path.to.receive(datagram));
         });
     }
 
