@@ -447,6 +447,7 @@ The grouping is model-labelled, from the names. Add a new bug to its list.
 
 ## An acknowledged change of the catalog lasts, and a cluster has one catalog
 
+- [node-vouches-for-itself](node-vouches-for-itself.md)
 - [applied-script-is-refused-by-the-next-placer](applied-script-is-refused-by-the-next-placer.md)
 - [cut-off-member-refuses-new-stream](cut-off-member-refuses-new-stream.md) ([script](../../checks/regressions/saving/cut-off-member-refuses-new-stream.md))
 - [cut-off-new-nodes-form-second-cluster](cut-off-new-nodes-form-second-cluster.md)

@@ -54,7 +54,8 @@ public final class StartupCheck {
                         channel.start(MessageKind.VERSION_REPLY).bool(hasPassed()));
         });
         channel.on(MessageKind.VERSION_REPLY, received -> {
-            if (received.version() == 0) return;
+            // A member asks all of the placer's site, which may include itself.
+            if (received.version() == 0 || received.from().equals(channel.self())) return;
             answered.add(received.from());
             highestVersion = Math.max(highestVersion, received.version());
             vouchedFor |= received.body().bool();
