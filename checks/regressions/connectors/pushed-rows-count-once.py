@@ -6,13 +6,15 @@ from rig.pushing import *
 c = Cluster({"ams": 3}, TOTALS).form()
 agent = Listening(c, "--stream", "s", "--columns", "ts TIMESTAMP NOT NULL, v BIGINT, t VARCHAR", "--field", "v=n")
 first, dice, acknowledged, refusals, over = this_window() - 40, random.Random(int(os.environ.get("SEED", 1))), [], [], threading.Event()
+own = {}
 
 
 def send(sender):
     numbers, answered = iter(range(sender * 10**7, 10**9)), []
     while not over.is_set():
         its = [next(numbers) for _ in range(200)]
-        body = snappy(b"".join(series({"__name__": "m", "n": str(n)}, now() - (n % 5 == 0) * (10_000 + n % 3 * 1000), 1) for n in its))
+        own.update({n: now() - (n % 5 == 0) * (10_000 + n % 3 * 1000) for n in its})
+        body = snappy(b"".join(series({"__name__": "m", "n": str(n)}, own[n], 1) for n in its))
         answered.append(body)
         for request in body, answered[len(answered) * 7 // 10]:
             while (status := agent.post(request)) != 204:
@@ -47,6 +49,8 @@ time.sleep(2)
 rows = exported(c, first, "s")
 counts = collections.Counter(row["v"] for row in rows)
 lost, doubled = set(acknowledged) - set(counts), [v for v, count in counts.items() if count > 1]
-moved = [row for row in rows if row["v"] % 5 == 0 and not row["late"]]
-say(len(acknowledged), "rows,", sum(row["late"] for row in rows), "late")
+# If a restart takes over 5 s, the site is still holding an old sample's window, or one within 5 s of it, and the sample counts there.
+shifts = [row["ts"] - own[row["v"]] for row in rows if row["v"] % 5 == 0 and not row["late"]]
+moved = [shift for shift in shifts if not 0 <= shift <= 5000]
+say(len(acknowledged), "rows,", sum(row["late"] for row in rows), "late,", len(shifts), "old ones in held windows, moved by up to", max(shifts, default=0), "ms")
 conclude((lost or doubled or moved or refusals) and f"{len(lost)} rows are lost, {len(doubled)} doubled, and {len(moved)} old ones counted as live; refusals: {set(refusals)}")
