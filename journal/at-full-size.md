@@ -119,3 +119,7 @@ The test network took that long to spread a cut, so the three losses did not ove
 
 **The replay no longer shows:** when one site was lost, `anomalies` came no later than the light queries. What is left is the decision. In the two losses of the small site, the hold was agreed 2.8 and 1.9 s after the window's end. The decision was agreed 1.2 s after that, and consoles had the window 0.7 s later.
 The late windows after the first return were those of `q1` to `q9`, which share a job with a query that had waited and was catching up.
+
+## The second question at the peak
+
+Since that run, a member that is short of CPU is spared work, a slow disk no longer holds up probes, and a replay has a budget. Do those shorten a weak trio's spell, and does the narrow catch-up cost anything when no second fault falls on it? The same size is the least that has the weak machines.
