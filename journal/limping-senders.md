@@ -91,6 +91,7 @@ On a machine whose host withheld a quarter to a half of its time, one trio took 
 | 0.7, with its cache | 337 | 459 | 1,214 | 647 | 0.72 |
 | The same | 372 | 625 | 699 | 395 | 0.84 |
 | With all the rules, and no cache | 501 | 938 | **3,231** | **4,839** | 1.45 |
+| With all the rules, and its cache | 333 | 476 | 1,441 | 828 | |
 
-No answer was wrong. **0.7 did better, and had no late window.** The comparison is unfair, since the new nodes had no cache and took half as much CPU again before any limp. So it shows no gain, and doesn't rule out a loss.
+No answer was wrong. **0.7 did better, and had no late window.** Only the last row compares fairly, since nodes with no cache took half as much CPU again before any limp, and that row is slightly worse than 0.7's. So this shows no gain, and doesn't rule out a loss.
 In the last run, the narrow member's stages were still replaying when another's disk became slow. Three fair pairs on a quiet machine, with the logs in memory, are still to be run.
